@@ -1,5 +1,7 @@
 # What an outcome vouches for
 
+[The run folder](the-run-folder.md) has since replaced the ways of noticing a restore that this page describes.
+
 **Problem.** Five ordinary accidents gave a false outcome in 0.2.0. Each was reproduced on real processes.
 
 | Accident | Outcome |
@@ -27,7 +29,7 @@
 Between a backup's read and that append, `rsync` would still skip the file. So the shim then looks for a file that was
 born in between but is dated earlier in the job. A test stops the shim from before the backup until after the restore.
 One timer stays: a snapshot reads no file, so a byte is also appended each second. The logs' lengths are checked too. A
-trivial job pays three more system calls. [What is still missed](../docs/spec/guarantees.md#a-restore-can-go-unnoticed)
+trivial job pays three more system calls. [What is still missed](../docs/spec/guarantees.md#a-change-to-a-running-jobs-files-can-go-unnoticed)
 cannot be told from a task's own writes.
 
 ### A restore that is still under way

@@ -1,4 +1,6 @@
-# A backup that only read interrupted a run (partly open)
+# A backup that only read interrupted a run
+
+**In 0.5.0.** Jobs run in [the run folder](../the-run-folder.md), and no file's times are read. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner. No release had this.
 - **How it showed.** Whole runs were `interrupted` as restored. One task ran `cp -a` of its instrument's folder after each
@@ -12,4 +14,4 @@
   bytes and times. They differ only in whether the file changed in between, which may take less time than the shim
   needs to look. Scratch files cannot be left out, since results are made from them.
 - **Tests,** in `testing/regressions/runner/`: `backup-and-chmod-interrupt-a-run-on-a-disk-with-coarse-times.py`, and
-  `a-backup-interrupts-a-task-that-copies-twice.py`, which is expected to fail.
+  `a-backup-interrupts-a-task-that-copies-twice.py`.

@@ -1,4 +1,6 @@
-# A detached writer got SIGTERM from outside, and its job succeeded (partly open)
+# A detached writer got SIGTERM from outside, and its job succeeded
+
+**In 0.5.0.** [The verdict](../verdicts-by-rule.md) excuses no signal for a process that was running alone. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner.
 - **How it showed.** A job succeeded with 1 of 2 lines. One writer had `trap ... EXIT`, and was within `stop_grace` of its
@@ -20,6 +22,6 @@
   [A fix for the grace is known, and was not built](a-job-can-succeed-with-its-output-cut-short.md).
 - **Tests.** `no_signal_is_excused_for_a_detached_writer` in `crates/runner/tests/processes`. In
   `testing/regressions/runner/`: `detached-writer-with-a-trap-is-terminated-and-succeeds.py`, and
-  `detached-writer-in-its-grace-is-terminated-and-succeeds.py`, which is expected to fail.
+  `detached-writer-in-its-grace-is-terminated-and-succeeds.py`.
 - **Also seen.** `dash` opens a command's `>>log` itself. So its detached polling loop counts as a writer, and the task's
   own `kill` of it fails the job, before this fix and after. Under `bash` it succeeds.

@@ -1,4 +1,6 @@
-# A failed `helper &` goes unseen if it ends before its script (open)
+# A failed `helper &` goes unseen if it ends before its script (a stated limit)
+
+**In 0.5.0.** The manual states what is left as a limit, and the script checks what does happen. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that tested the runner.
 - **How it showed.** `gzip <raw >reads.gz &` was killed while the script went on, and the job succeeded with a cut file.
@@ -32,5 +34,4 @@
   of a helper which lived 1.5 s in 5 of 5. Looking every 10 ms, it saw both. But it also flagged
   `wait $! || cp raw reads` in 5 of 5, which is the remedy that the manual gives. So it stays open.
 - **Checked.** A model that reviewed the fixes to the runner found that the argument now stands.
-- **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it, and is expected to
-  fail.
+- **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it.

@@ -1,4 +1,6 @@
-# A job can succeed with its output cut short (partly open)
+# A job can succeed with its output cut short
+
+**In 0.5.0.** [The verdict](../verdicts-by-rule.md) and [the run folder](../the-run-folder.md) replace these fixes. A shutdown that reaches the task first is a stated limit. The rest of this page is how it stood in 0.4.0.
 
 **Found by** the model that [made success need proof](../proof-of-success.md), and reproduced on real processes by
 another.
@@ -52,7 +54,7 @@ There was no time to test that.
 - `runner/orphan-that-is-terminated-from-outside-succeeds.py`
 - `runner/linger-stops-a-waiting-writer-and-the-job-succeeds.py`
 
-These are expected to fail:
+These failed in 0.4.0:
 
 - `promises/restore-of-one-file-without-its-time-succeeds.py`
 - `runner/orphan-that-appends-and-is-terminated-succeeds.py`

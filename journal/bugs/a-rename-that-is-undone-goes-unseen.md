@@ -1,4 +1,6 @@
-# A rename that was undone let a job succeed with lines missing (partly open)
+# A rename that was undone let a job succeed with lines missing
+
+**In 0.5.0.** A rename of the worker's folder no longer reaches jobs, which run in [the run folder](../the-run-folder.md). The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner.
 - **How it showed.** The worker's folder was renamed, and put back 0.5 s later. A task that appended by `$SEALRUN_OUT` and
@@ -11,4 +13,4 @@
   default that begins with the 65th slot. Nor is a folder watched that the account may not list. We did not reach these.
   One instance could serve all shims, but it would have to outlive the worker.
 - **Tests,** in `testing/regressions/runner/`: `rename-that-is-undone-succeeds-with-lines-missing.py`, and
-  `rename-that-is-undone-goes-unseen-without-inotify.py`, which is expected to fail.
+  `rename-that-is-undone-goes-unseen-without-inotify.py`.

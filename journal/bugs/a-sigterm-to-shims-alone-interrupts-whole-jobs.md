@@ -1,4 +1,6 @@
-# A SIGTERM to shims alone interrupts jobs that finish whole (partly open)
+# A SIGTERM to shims alone interrupts jobs that finish whole
+
+**In 0.5.0.** Shims are named `job-shim`, which `pkill sealrun` misses, and SIGTERM to one always means a shutdown. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner.
 - **How it showed.** After `killall sealrun`, two jobs were `interrupted` with exit code 0: a bash script with `trap ...
@@ -13,6 +15,5 @@
   alive and exits with 0, whether or not it was signalled, and the shim's own signal is the same. Only
   [a tracer](a-job-can-succeed-with-its-output-cut-short.md) could tell. Undoing the rule would let that run succeed.
   Another name would keep shims from `pkill sealrun`, but the changelog tells monitors to look for `sealrun-shim`.
-- **Tests,** in `testing/regressions/runner/`: `a-sigterm-to-shims-alone-interrupts-whole-jobs.py`. These are expected to
-  fail: `a-sigterm-to-shims-alone-interrupts-a-script-with-a-trap.py` and
+- **Tests,** in `testing/regressions/runner/`: `a-sigterm-to-shims-alone-interrupts-whole-jobs.py`. These failed in 0.4.0: `a-sigterm-to-shims-alone-interrupts-a-script-with-a-trap.py` and
   `a-sigterm-to-shims-alone-interrupts-a-busy-script.py`.

@@ -1,4 +1,6 @@
-# A task can change the worker's modes, or see another job's arguments (partly open)
+# A task can change the worker's modes, or see another job's arguments (a stated limit)
+
+**In 0.5.0.** The manual states what is left as a limit, and the script checks what does happen. The rest of this page is how it stood in 0.4.0.
 
 **Found by** the developers, and reproduced on real processes by a model.
 
@@ -16,4 +18,4 @@ the change and does not prevent it: without a mount namespace, Linux cannot refu
 entry but not its children's. The namespace was tried and failed, and the other two were only argued.
 
 **Tests,** in `testing/regressions/runner/`: `task-changes-the-modes-of-the-workers-files.py`, and
-`task-sees-another-jobs-arguments.py`, which is expected to fail.
+`task-sees-another-jobs-arguments.py`.

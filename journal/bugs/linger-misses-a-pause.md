@@ -1,4 +1,6 @@
-# `linger` stops a writer that pauses in a thread or an event loop (partly open)
+# `linger` stops a writer that pauses in a thread or an event loop
+
+**In 0.5.0.** [The verdict](../verdicts-by-rule.md) fails a job if anything but its `daemons` had to be stopped. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner.
 - **How it showed.** A left-over Python writer slept in a second thread, or in `asyncio`, before it saved. `linger`

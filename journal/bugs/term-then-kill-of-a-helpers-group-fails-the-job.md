@@ -1,4 +1,6 @@
-# A task that stops a helper's group by SIGTERM and then SIGKILL fails (open)
+# A task that stops a helper's group by SIGTERM and then SIGKILL fails
+
+**In 0.5.0.** The task lists that program in `daemons`. [The verdict](../verdicts-by-rule.md) then ignores its end. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner. No release had this.
 - **How it shows.** The SIGTERM ends the helper's wrapper, its child ignores it, and the SIGKILL comes 3 s later. The whole
@@ -10,4 +12,4 @@
   A task that sets `linger` is excused, unless the child has a result open.
 - **A fix is known, and was not built.** We had claimed that none is safe. The reviewer showed that
   [seccomp can name the task's own kills](a-job-can-succeed-with-its-output-cut-short.md). That page says why we left it.
-- **Test.** `testing/regressions/runner/term-then-kill-of-a-helpers-group-fails-the-job.py`, which is expected to fail.
+- **Test.** `testing/regressions/runner/term-then-kill-of-a-helpers-group-fails-the-job.py`.

@@ -1,4 +1,6 @@
-# A job failed if its own `timeout` stopped a program that took a while to park (partly open)
+# A job failed if its own `timeout` stopped a program that took a while to park
+
+**In 0.5.0.** The task lists that program in `daemons`. [The verdict](../verdicts-by-rule.md) then ignores its end. The rest of this page is how it stood in 0.4.0.
 
 - **Found by.** A model that reviewed the fixes to the runner. No release had this.
 - **How it showed.** `timeout` signalled a wrapper and its child, which parked for 2.5 s and exited with 143 or 130. The
@@ -10,4 +12,4 @@
   looks like a writer whose launcher has left. Excusing both would let a cut run succeed, which is worse.
   [A fix is known, and was not built](a-job-can-succeed-with-its-output-cut-short.md).
 - **Tests,** in `testing/regressions/runner/`: `timeout-of-a-parking-program-fails-the-job.py`, and
-  `program-that-resets-its-handler-to-park-fails-the-job.py`, which is expected to fail.
+  `program-that-resets-its-handler-to-park-fails-the-job.py`.

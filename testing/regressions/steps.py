@@ -66,10 +66,18 @@ def start(rig):
     )
 
 
+def remove_the_workers_folders(rig):
+    """Returns whether they are gone. A shim may still be writing there."""
+    folders = [rig.folders["w"], Path(f"{rig.folders['w']}.jobs")]
+    for folder in folders:
+        shutil.rmtree(folder, ignore_errors=True)
+    return not any(map(Path.exists, folders))
+
+
 def lose_the_workers_disk(rig):
     if "w" in rig.processes:
         rig.kill("w")
-    shutil.rmtree(rig.folders["w"])
+    until(lambda: remove_the_workers_folders(rig), "the disk to go")
     rig.cli("worker", "recover", "--dir", rig.folders["w"], rig.addresses["w"])
     start(rig)
 

@@ -1,13 +1,13 @@
-//! The runner's folder.
+//! The layout of a run folder.
 //!
 //! ```text
 //! work/N/SHORT/      a running job's workspace: out/, in/, home/ and tmp/. Tasks see only work/N
 //! work/N.job         the slot's shim holds a lock on this file
-//! work/N.tripwire    shows that shim that a backup was taken or restored
+//! work/N.tripwire    that shim's counter, which a restore puts back
 //! inputs/JOB/        inputs that wait for a slot
 //! inputs/JOB.list    what they held when the job started
 //! jobs/JOB/          stdout, stderr and, once the job is over, out/
-//! jobs/JOB.started   the task's program was seen to run
+//! jobs/JOB.started   the task's program was seen to run. It names the programs that the job waits for
 //! jobs/JOB.stop      tells an earlier worker's shim to cancel the job
 //! handovers/         what shims wrote down when their worker had gone
 //! names              where this folder, or one that it was copied from, has been
@@ -24,11 +24,9 @@
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use sealrun_protocol::{Hash, JobId, message::Stream};
 
@@ -36,11 +34,13 @@ use crate::collect::{self, Collection, Scratch};
 use crate::slot::JobFiles;
 use crate::{Finished, Output, Remarks, os};
 
-/// Holds the slots. Release 0.1.0 kills the tasks in its own such folder, and empties it, before it
-/// finds that the journal is too new for it. So this has another name, and its tasks another mark.
 pub const SLOTS: &str = "work";
 const MAX_NOTED: usize = 4;
-const HANDOVERS: &str = "handovers";
+pub const HANDOVERS: &str = "handovers";
+pub const NAMES: &str = "names";
+pub const SUPERVISORS: &str = "supervisors";
+pub const ADOPTED: &str = "adopted";
+/// Where release 0.1.0 left the files of interrupted jobs.
 const RELEASED_SLOTS: &str = "slots";
 
 /// The parts of a workspace.
@@ -55,8 +55,6 @@ pub struct Folders {
     root: PathBuf,
     /// Its full name, as tasks and the worker know it.
     pub name: PathBuf,
-    /// It and the folders above it, which a shim opens before its sandbox covers any.
-    ancestors: Arc<[File]>,
 }
 
 impl Folders {
@@ -71,24 +69,18 @@ impl Folders {
     }
 
     pub fn at(name: PathBuf) -> Self {
-        Self { root: name.clone(), name, ancestors: Arc::default() }
+        Self { root: name.clone(), name }
     }
 
     /// Makes it this process's working folder, and reaches it that way.
     pub fn enter(name: PathBuf) -> io::Result<Self> {
         std::env::set_current_dir(&name)?;
-        let ancestors = name.ancestors().flat_map(File::open).collect();
-        Ok(Self { root: PathBuf::new(), name, ancestors })
-    }
-
-    /// Paths to a shim's folder and to those above it that it may read.
-    pub fn ancestors(&self) -> impl Iterator<Item = String> {
-        self.ancestors.iter().map(|folder| format!("/proc/self/fd/{}", folder.as_raw_fd()))
+        Ok(Self { root: PathBuf::new(), name })
     }
 
     /// Adds this folder's name to its list of the latest ones, and returns the others.
     pub fn note_name(&self) -> Vec<PathBuf> {
-        let others = self.note("names", self.name.as_os_str().as_bytes());
+        let others = self.note(NAMES, self.name.as_os_str().as_bytes());
         others.into_iter().map(|name| OsString::from_vec(name).into()).collect()
     }
 
@@ -118,11 +110,6 @@ impl Folders {
         os::FolderMark::of(&self.name.join(SLOTS))
     }
 
-    /// The mark of release 0.1.0's tasks.
-    pub fn released_mark(&self) -> os::FolderMark {
-        os::FolderMark::of(&self.name)
-    }
-
     pub fn slot(&self, slot: u16) -> PathBuf {
         self.root.join(format!("{SLOTS}/{slot}"))
     }
@@ -131,22 +118,11 @@ impl Folders {
         self.root.join(format!("{SLOTS}/{slot}/{}", short_name(job)))
     }
 
-    /// Whether a slot's full name, which its task uses, leads to another folder or to none.
-    pub fn is_moved(&self, slot: u16) -> bool {
-        let id = |path: &Path| fs::metadata(path).map(|meta| (meta.dev(), meta.ino()));
-        let slot = self.slot(slot);
-        match [id(&self.full_name(&slot)), id(&slot)] {
-            [Ok(named), Ok(own)] => named != own,
-            [Err(error), Ok(_)] => is_lasting(&error),
-            _ => false,
-        }
-    }
-
     pub fn lock(&self, slot: u16) -> PathBuf {
         self.slot(slot).with_extension("job")
     }
 
-    pub fn tripwire(&self, slot: u16) -> PathBuf {
+    pub fn counter(&self, slot: u16) -> PathBuf {
         self.slot(slot).with_extension("tripwire")
     }
 

@@ -17,11 +17,13 @@ mod claims;
 mod collect;
 mod folders;
 mod handover;
+mod import;
 mod inputs;
 #[allow(unsafe_code)]
 mod os;
 mod outputs;
 mod queue;
+mod run_folder;
 mod runner;
 mod shared;
 mod shim;
@@ -39,6 +41,7 @@ use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, results_in, shims_in};
 pub use os::{Siblings, most_slots, remove_tree};
+pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
 pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};
@@ -50,7 +53,7 @@ pub mod machine {
     pub use crate::handover::Handover;
     pub use crate::queue::{Queue, Wires};
     pub use crate::slot::{Draft, JobFiles, Slot};
-    pub use crate::verdict::{Sent, Status, Verdict};
+    pub use crate::verdict::{EndRules, Orphan, Status, Verdict};
     pub use crate::wire::{Offer, Stop, Ticket};
 }
 
@@ -211,7 +214,7 @@ impl Remarks {
 
     fn left_behind(&mut self, what: &str, error: &std::io::Error) {
         self.fail(format!(
-            "cannot collect {what}: {error}; ask the worker's owner to look in jobs/left"
+            "cannot collect {what}: {error}; ask the worker's owner to look in its run folder's left/"
         ));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -95,6 +95,12 @@ impl Runner {
         let _ = self.0.queue.on_delay.set(Box::new(callback));
     }
 
+    /// `callback` is told that a job's program has begun, unless it ends at once, and then of each
+    /// change in the programs that the job waits for after its command's exit. It must not block.
+    pub fn on_running(&self, callback: impl Fn(JobId, Option<String>) + Send + Sync + 'static) {
+        let _ = self.0.queue.on_running.set(Box::new(callback));
+    }
+
     /// Takes over from earlier workers, once. Each of these jobs gives exactly one [`Finished`],
     /// and every other task that they left is killed, with its output kept among the leftovers.
     pub fn adopt(&self, jobs: Vec<Adoptee>) {
@@ -142,6 +148,16 @@ impl Runner {
     /// Where the caller puts the job's inputs before it launches. They go when the job ends.
     pub fn inputs_dir(&self, job: JobId) -> PathBuf {
         self.0.folders.inputs(job)
+    }
+
+    /// Where output must be set aside if no rename can take it into the worker's folder, which is
+    /// `dir`. systemd mounts each of a service's folders by itself.
+    pub fn own_place_to_keep(&self, dir: &Path) -> Option<PathBuf> {
+        let folders = &self.0.folders;
+        let is_mounted = |it: &Path| os::is_mount_point(it).unwrap_or(true);
+        let is_apart =
+            is_mounted(&folders.name) || !folders.name.starts_with(dir) && is_mounted(dir);
+        is_apart.then(|| folders.left())
     }
 
     /// Up to `max` bytes of the log of a running job, or of one whose output is a folder.

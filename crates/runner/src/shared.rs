@@ -15,12 +15,15 @@ use crate::wire::{self, Offer, Stop};
 pub struct SharedQueue {
     queue: Mutex<Queue<Channels>>,
     adoption: Mutex<(Adoption, RealHost)>,
+    /// What the worker was last told of each adopted job that runs.
+    told: Mutex<BTreeMap<JobId, String>>,
     /// Tells the supervisor that it has something to do.
     pub bell: Bell,
-    pub on_delay: OnceLock<OnDelay>,
+    pub on_delay: OnceLock<Callback>,
+    pub on_running: OnceLock<Callback>,
 }
 
-type OnDelay = Box<dyn Fn(JobId, Option<String>) + Send + Sync>;
+type Callback = Box<dyn Fn(JobId, Option<String>) + Send + Sync>;
 
 pub struct Channels {
     offers: Channel,
@@ -35,7 +38,9 @@ impl SharedQueue {
         Ok(Self {
             queue: Mutex::new(Queue::new(wires, claims, slots, adoption.taken_slots())),
             adoption: Mutex::new((adoption, host)),
+            told: Mutex::default(),
             on_delay: OnceLock::new(),
+            on_running: OnceLock::new(),
             bell: Bell::new()?,
         })
     }
@@ -59,11 +64,30 @@ impl SharedQueue {
         action(adoption, host)
     }
 
+    pub fn tell_of_run(&self, job: JobId, programs: Option<String>) {
+        if let Some(callback) = self.on_running.get() {
+            callback(job, programs);
+        }
+    }
+
     pub fn look_at_adopted(&self) {
         self.adoption(|adoption, host| {
             let ends = adoption.look(host);
             self.with(|queue| queue.handle_adopted(ends, adoption.taken_slots()));
+            self.tell_of_adopted_runs(adoption, host);
         });
+    }
+
+    /// An earlier worker's shim cannot report, so its files speak for it.
+    fn tell_of_adopted_runs(&self, adoption: &Adoption, host: &RealHost) {
+        let read =
+            |(job, runs): (_, bool)| Some((job, host.start_mark(job).or(runs.then(String::new))?));
+        let (runs, mut told) =
+            (BTreeMap::from_iter(adoption.awaited().filter_map(read)), lock(&self.told));
+        for (job, programs) in runs.iter().filter(|&(job, it)| told.get(job) != Some(it)) {
+            self.tell_of_run(*job, Some(programs.clone()).filter(|it| !it.is_empty()));
+        }
+        *told = runs;
     }
 }
 

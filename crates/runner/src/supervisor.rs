@@ -131,7 +131,8 @@ impl Supervisor {
             self.resumed_at = now;
             self.shims.iter().for_each(|shim| os::resume(&shim.process));
         }
-        if ready.contains(&true) {
+        let has_news = ready.contains(&true);
+        if has_news {
             self.heard_at = now;
         } else if self.shims.len() > WARM_SHIMS && now >= self.heard_at + RETIRE_AFTER {
             return self.retire_spare_shims();
@@ -139,7 +140,8 @@ impl Supervisor {
         if ready.pop() == Some(true) {
             self.queue.bell.clear();
         }
-        for index in (0..ready.len()).rev().filter(|&index| ready[index]) {
+        // A wait with no news may have failed, as it does while the process is over its limit on open files.
+        for index in (0..ready.len()).rev().filter(|&index| ready[index] || !has_news) {
             if !self.read_reports(index) {
                 let shim = self.shims.remove(index);
                 self.reap(shim);
@@ -164,6 +166,7 @@ impl Supervisor {
                     .get()
                     .into_iter()
                     .for_each(|callback| callback(job, why.clone())),
+                Ok(Report::Running(job, programs)) => self.queue.tell_of_run(job, programs),
                 Ok(Report::Done(ticket, done)) => self.queue.with(|q| q.finish(ticket, done)),
                 Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
             }

@@ -81,6 +81,9 @@ pub enum Report {
     /// The fault for which the job is about to be put off, which may pass.
     #[n(5)]
     Delayed(#[n(0)] JobId, #[n(1)] Option<String>),
+    /// The job's program has begun. Once its command has exited, this names what it waits for.
+    #[n(6)]
+    Running(#[n(0)] JobId, #[n(1)] Option<String>),
 }
 
 pub fn encode(message: &impl Encode<()>) -> io::Result<Vec<u8>> {

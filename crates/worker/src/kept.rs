@@ -13,8 +13,8 @@ pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const FOLDER: &str = "kept";
 /// Where earlier versions put output that passed `max_output`.
 const OLD_FOLDER: &str = "oversize";
-/// Where the runner leaves the scratch files of a task that consumes something.
-const SCRATCH_FOLDER: &str = "jobs/left";
+/// Where, in its run folder, the runner leaves the scratch files of a task that consumes something.
+const SCRATCH_FOLDER: &str = "left";
 
 /// One job's folder, with its `stdout`, `stderr` and `out/`.
 #[derive(Clone, Debug)]
@@ -28,8 +28,9 @@ pub struct Kept {
 /// What the worker in `dir` has kept, oldest first. The worker need not be running.
 pub fn list(dir: &Path) -> io::Result<Vec<Kept>> {
     let mut all = Vec::new();
-    for folder in [FOLDER, OLD_FOLDER, SCRATCH_FOLDER] {
-        let entries = match fs::read_dir(dir.join(folder)) {
+    let scratch = sealrun_runner::run_folder_of(dir)?.join(SCRATCH_FOLDER);
+    for folder in [dir.join(FOLDER), dir.join(OLD_FOLDER), scratch] {
+        let entries = match fs::read_dir(folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             entries => entries?,
         };

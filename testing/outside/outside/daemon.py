@@ -75,8 +75,9 @@ class Daemon:
         self.kill()
         self.crashes.append(time.time())
         # Renamed first, because a dead worker's shims may still be writing there.
-        lost = self.folder.rename(self.folder.with_suffix(f".lost{time.time_ns()}"))
-        shutil.rmtree(lost, ignore_errors=True)
+        for folder in [self.folder, *self.folder.parent.glob(f"{self.folder.name}.jobs")]:
+            lost = folder.rename(folder.with_suffix(f".lost{time.time_ns()}"))
+            shutil.rmtree(lost, ignore_errors=True)
 
     def roll_back(self) -> None:
         self.wipe()

@@ -18,7 +18,9 @@ def as_the_account():
 def restart_under_its_own_account(rig, name):
     rig.kill(name)
     rig.dir.chmod(0o755)
-    subprocess.run(["chown", "-R", f"{UID}:{UID}", rig.dir / name, rig.lab], check=True)
+    subprocess.run(
+        ["chown", "-R", f"{UID}:{UID}", rig.dir / name, rig.dir / f"{name}.jobs", rig.lab], check=True
+    )
     with open(rig.dir / f"{name}.err", "ab") as log:
         rig.processes[name] = subprocess.Popen(
             [BINARY, "worker", "run", "--dir", rig.dir / name],

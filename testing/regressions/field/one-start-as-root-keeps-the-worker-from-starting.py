@@ -23,7 +23,9 @@ def case_the_service_still_starts_after_a_start_as_root():
         rig.dir.chmod(0o755), rig.lab.chmod(0o777), rig.counter.chmod(0o666)
         rig.add_worker("w", rig.add_user())
         stop(rig)
-        subprocess.run(["chown", "-R", f"{ACCOUNT}:{ACCOUNT}", rig.folders["w"]], check=True)
+        subprocess.run(
+            ["chown", "-R", f"{ACCOUNT}:{ACCOUNT}", rig.folders["w"], rig.dir / "w.jobs"], check=True
+        )
         if os.environ.get("CONTROL"):
             start_as_service(rig)
         else:

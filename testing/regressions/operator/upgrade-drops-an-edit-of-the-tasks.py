@@ -30,7 +30,7 @@ def case_an_edit_before_the_upgrade_counts():
         job = rig.job("run", "w", "seq", "--key", "FC1", "--wait", "100s")
         kept = "linger" in config.read_text()
         need(
-            kept and job["state"] == "succeeded",
+            kept and "stopped: sleep" in (job["note"] or ""),
             f"`linger` is in worker.toml: {kept}. The job is {job['state']}: {job['note']}",
         )
 

@@ -36,7 +36,7 @@ def case_a_reagents_result_reaches_the_mirrors_in_a_rush():
         over.set()
         rig.kill("w")
         until(
-            lambda: shutil.rmtree(rig.folders["w"], ignore_errors=True) or not rig.folders["w"].exists(),
+            lambda: remove_the_workers_folders(rig),
             "the disk to go",
         )
         rig.cli("worker", "recover", "--dir", rig.folders["w"], rig.addresses["w"])

@@ -5,9 +5,11 @@ from rig import *
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def succeeds(script, lines):
+def succeeds(script, lines, producer):
     with Rig() as rig:
-        rig.add_worker("w", rig.add_user(), tasks=shell_task("sample", script))
+        rig.add_worker(
+            "w", rig.add_user(), tasks=shell_task("sample", script, more=f"daemons = [{producer!r}]")
+        )
         job = rig.job("run", "w", "sample", "--out", "got")
         need(len((rig.dir / "got/first").read_text().splitlines()) == lines, "the result is not whole")
         need(
@@ -16,12 +18,12 @@ def succeeds(script, lines):
 
 
 def case_a_process_substitution():
-    succeeds(f"head -n 3 < <(vmstat -n {2 if CONTROL else 8}) > first", 3)
+    succeeds(f"head -n 3 < <(vmstat -n {2 if CONTROL else 8}) > first", 3, "vmstat")
 
 
 def case_a_pipeline_in_the_background():
     lines = 5 if CONTROL else 40
-    succeeds(f"for i in $(seq 100); do echo $i; sleep 0.2; done | head -n {lines} > first &", lines)
+    succeeds(f"for i in $(seq 100); do echo $i; sleep 0.2; done | head -n {lines} > first &", lines, "bash")
 
 
 main(globals())

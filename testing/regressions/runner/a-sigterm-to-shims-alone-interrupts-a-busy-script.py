@@ -1,4 +1,5 @@
-"""SIGTERM reaches the worker and its shims, and no task, which has a handler and is busy. CONTROL=1: only the worker."""
+"""SIGTERM reaches those of a worker's processes that `pkill sealrun` or `pkill -f sealrun` would find.
+CONTROL=1: only the worker."""
 
 from rig import *
 
@@ -14,6 +15,12 @@ def survives(script):
         worker = rig.processes.pop("w")
         threads = Path(f"/proc/{worker.pid}/task").glob("*")
         shims = [int(pid) for it in threads for pid in (it / "children").read_text().split()]
+        names = {
+            pid: Path(f"/proc/{pid}/comm").read_text() + Path(f"/proc/{pid}/cmdline").read_text()
+            for pid in shims
+        }
+        need(names, "set-up: no shim was found")
+        shims = [pid for pid in shims if "sealrun" in names[pid]]
         for pid in [worker.pid, *([] if CONTROL else shims)]:
             os.kill(pid, signal.SIGTERM)
         worker.wait()

@@ -45,7 +45,8 @@ def case_unsaved_logs_outlast_a_restart_of_the_worker():
         if CONTROL:
             stop(rig), start(rig)
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "20s")
-        logs = [*(rig.dir / "got").rglob("stdout"), *rig.folders["w"].rglob("stdout")]
+        rig.cli("worker", "kept", "--dir", rig.folders["w"], "--out", "kept")
+        logs = [*(rig.dir / "got").rglob("stdout"), *(rig.dir / "kept").rglob("stdout")]
         lines = max([log.read_text().count("\n") for log in logs], default=0)
         need(lines == LINES, f"it is {job['state']}, and only {lines} of its {LINES} lines are anywhere")
         after = rig.job("run", "w", "seq", "--key", "FC2", "--out", "after", "--wait", "60s")

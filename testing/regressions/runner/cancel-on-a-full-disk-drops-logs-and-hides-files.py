@@ -37,14 +37,14 @@ def case_output_of_a_job_that_is_cancelled_on_a_full_disk_can_be_had():
         filling.join()
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "30s")
         time.sleep(5)
-        kept = [rig.folders["w"] / "kept", rig.folders["w"] / "jobs/left"]
+        kept = [rig.folders["w"] / "kept", rig.folders["w"].with_suffix(".jobs") / "left"]
         found = lambda name: [
             file.read_text() for place in [rig.dir / "got", *kept] for file in place.rglob(name)
         ]
         wrong = []
         if "reads\n" not in found("reads.txt"):
             wrong.append(
-                f"reads.txt is not in the result, in jobs/left or in `worker kept`, which prints {rig.cli('worker', 'kept', '--dir', rig.folders['w']).stdout!r}"
+                f"reads.txt is not in the result, in w.jobs/left or in `worker kept`, which prints {rig.cli('worker', 'kept', '--dir', rig.folders['w']).stdout!r}"
             )
         if (lines := max([text.count("\n") for text in found("stdout")], default=0)) < LINES:
             wrong.append(f"only {lines} of its {LINES} lines are anywhere")

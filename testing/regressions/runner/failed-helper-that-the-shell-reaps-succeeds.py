@@ -1,18 +1,31 @@
-"""A compressor in the background is killed while the script, which never waits for it, is still at its next step."""
+"""A compressor in the background is killed while the script, which never waits for it, is still at its next step.
+
+A stated limit: only the shell sees that end, so the script's exit code decides. With `wait $!` the job fails."""
 
 from rig import *
 
-CONTROL = os.environ.get("CONTROL") == "1"
 
-
-def case_a_failed_helper_that_the_task_did_not_wait_for_fails_the_job():
-    # It meets a limit on its file's size. In the control it does so only after the script's end.
-    helper = f"sleep {3 if CONTROL else 0}; ulimit -f 20; exec gzip < $TMPDIR/raw > reads.gz"
-    script = f"set -euo pipefail\nhead -c 30000 /dev/urandom > $TMPDIR/raw\n({helper}) &\nsleep 1\necho done"
+def run(last_step):
+    # It meets a limit on its file's size.
+    helper = "ulimit -f 20; exec gzip < $TMPDIR/raw > reads.gz"
+    next_step = "while [ -e /proc/$! ]; do sleep 0.1; done"
+    script = (
+        f"set -euo pipefail\nhead -c 30000 /dev/urandom > $TMPDIR/raw\n({helper}) &\n{next_step}\n{last_step}"
+    )
     with Rig() as rig:
         rig.add_worker("w", rig.add_user(), tasks=shell_task("pack", script, more='outputs = ["reads.gz"]'))
         job = rig.job("run", "w", "pack", "--out", "got")
-        need(job["state"] == "failed", f"{job['state']}, although gzip was killed and reads.gz is cut off")
+        return job["state"], job["exit_code"], job["files"]
+
+
+def case_a_script_that_exits_with_0_succeeds():
+    end = run("echo done")
+    need(end == ("succeeded", 0, ["reads.gz"]), f"{end}")
+
+
+def case_a_script_that_waits_for_its_helper_fails():
+    end = run("wait $!")
+    need(end == ("failed", 128 + signal.SIGXFSZ, ["reads.gz"]), f"{end}")
 
 
 main(globals())

@@ -1,4 +1,4 @@
-"""A task with `linger` leaves an idle server that has a housekeeping thread. CONTROL=1 leaves out that thread."""
+"""A task with `daemons` leaves an idle server that has a housekeeping thread. CONTROL=1 leaves out that thread."""
 
 from rig import *
 
@@ -16,7 +16,7 @@ def case_an_idle_daemon_fails_nothing():
     with Rig() as rig:
         (rig.lab / "server.py").write_text(SERVER)
         script = f"/usr/bin/python3 {rig.lab}/server.py >/dev/null 2>&1 & sleep 3; echo A > reads"
-        more = "linger = '3s'\nrequire_key = true\noutputs = ['reads']"
+        more = "linger = '3s'\ndaemons = ['python3']\nrequire_key = true\noutputs = ['reads']"
         rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more=more))
         job = rig.job("run", "w", "seq", "--key", "FC1", "--out", "got")
         need(job["state"] == "succeeded", f"{job['state']}: {job['note']}")

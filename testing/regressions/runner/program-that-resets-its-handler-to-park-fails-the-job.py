@@ -21,7 +21,11 @@ signal.pause()
 """)
         start = f"(python3 {rig.lab}/acquire.py >reads; :) & until [ -s reads ]; do sleep 0.1; done; sleep 3"
         script = f"{start}; kill $! $(cat reads); until grep -q parked reads; do sleep 0.1; done"
-        rig.add_worker("w", rig.add_user(), tasks=shell_task("acquire", script, more='timeout = "30s"'))
+        rig.add_worker(
+            "w",
+            rig.add_user(),
+            tasks=shell_task("acquire", script, more='timeout = "30s"\ndaemons = ["python3"]'),
+        )
         job = rig.job("run", "w", "acquire")
         need(job["state"] == "succeeded", f"{job['state']}: {job['note']}")
 

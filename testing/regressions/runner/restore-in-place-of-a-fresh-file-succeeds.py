@@ -1,4 +1,4 @@
-"""A running job's folder is restored by `cp -a` just after a rewrite. CONTROL=1 restores nothing."""
+"""A worker's folder and its run folder are restored by `cp -a` just after a rewrite. CONTROL=1 restores nothing."""
 
 from rig import *
 
@@ -9,19 +9,19 @@ def attempt(before, between, pause, whole):
     with Rig() as rig:
         lab = rig.lab
         wait = [f"touch {lab}/at{n}; until [ -e {lab}/go{n} ]; do sleep 0.05; done" for n in (0, 1)]
-        script = f"set -e; pwd > {lab}/out; {before}; {wait[0]}; {between}; {wait[1]}"
+        script = f"set -e; {before}; {wait[0]}; {between}; {wait[1]}"
         rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more="require_key = true"))
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until((lab / "at0").exists, "the first step")
         time.sleep(1.5)
-        subprocess.run(["rsync", "-a", f"{rig.folders['w']}/", rig.dir / "backup"], capture_output=True)
+        subprocess.run(
+            ["rsync", "-a", rig.dir / "w", rig.dir / "w.jobs", rig.dir / "backup"], capture_output=True
+        )
         time.sleep(2)
         (lab / "go0").touch()
         until((lab / "at1").exists, "the second step")
         time.sleep(pause)
-        out = Path((lab / "out").read_text().strip())
-        saved = rig.dir / "backup" / out.relative_to(rig.folders["w"])
-        CONTROL or subprocess.run(["cp", "-a", f"{saved}/.", out], check=True)
+        CONTROL or subprocess.run(["cp", "-a", f"{rig.dir}/backup/.", rig.dir], check=True)
         time.sleep(2)
         (lab / "go1").touch()
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "30s")

@@ -17,7 +17,7 @@ def case_a_deleted_result_is_erased_or_listed():
         rig.kill("w")
         rig.dir.chmod(0o755)
         rig.lab.chmod(0o777)
-        subprocess.run(["chown", "-hR", f"{ACCOUNT}:{ACCOUNT}", folder], check=True)
+        subprocess.run(["chown", "-hR", f"{ACCOUNT}:{ACCOUNT}", folder, f"{folder}.jobs"], check=True)
         command = [
             "setpriv",
             f"--reuid={ACCOUNT}",
@@ -44,11 +44,13 @@ def case_a_deleted_result_is_erased_or_listed():
         need(job["state"] == "succeeded", f"{job}")
         deleted = rig.cli("delete", "w/P1", ok=False)
         time.sleep(5)
-        left = [file for file in folder.rglob("patient.vcf") if file.read_bytes().startswith(b"PRIVATE")]
+        left = [
+            file for file in rig.dir.glob("w*/**/patient.vcf") if file.read_bytes().startswith(b"PRIVATE")
+        ]
         is_listed = job["job"] in rig.cli("worker", "kept", "--dir", folder, ok=False).stdout
         need(
             not left or is_listed or deleted.returncode,
-            f"`delete` exited with 0 and `worker kept` lists nothing, but {left and left[0].relative_to(folder)} is still there",
+            f"`delete` exited with 0 and `worker kept` lists nothing, but {left and left[0].relative_to(rig.dir)} is still there",
         )
 
 

@@ -6,7 +6,7 @@ from rig import *
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def case_a_job_that_could_not_save_after_a_move_is_no_success():
+def case_a_move_loses_no_cycle():
     with Rig() as rig:
         lab = rig.lab
         script = (
@@ -27,9 +27,9 @@ def case_a_job_that_could_not_save_after_a_move_is_no_success():
         time.sleep(4)
         (lab / "go").touch()
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "30s")
-        if job["state"] != "interrupted":
-            lines = len((rig.dir / "got/reads").read_text().split())
-            need(False, f"{job['state']} with {lines} cycles saved; note {job.get('note')!r}")
+        lines = len((rig.dir / "got/reads").read_text().split())
+        said = f"{job['state']} with {lines} of {job['stdout']} saved; note {job.get('note')!r}"
+        need(job["state"] == "succeeded" and job["stdout"] == f"{lines} cycles\n", said)
 
 
 main(globals())

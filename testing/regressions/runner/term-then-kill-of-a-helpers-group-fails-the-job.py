@@ -12,7 +12,11 @@ def case_a_helper_that_the_task_stops_is_no_failure():
         (rig.lab / "monitor").chmod(0o755)
         polite = "" if CONTROL else "kill -TERM -- -$M; sleep 3; "
         script = f"set -m; {rig.lab}/monitor & M=$!; sleep 1; echo ACGT > reads; {polite}kill -KILL -- -$M; sleep 1"
-        rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more="require_key = true"))
+        rig.add_worker(
+            "w",
+            rig.add_user(),
+            tasks=shell_task("seq", script, more="require_key = true\ndaemons = ['sleep']"),
+        )
         job = rig.job("run", "w", "seq", "--key", "FC1", "--out", "got")
         need(job["state"] == "succeeded", f"{job['state']}: {job.get('note')}")
 

@@ -21,7 +21,11 @@ signal.pause()
         wrapper = f"import subprocess; subprocess.Popen(['python3', '{rig.lab}/acquire.py'], stdout=open('reads', 'w')).wait()"
         (rig.lab / "wrapper.py").write_text(wrapper)
         script = f"timeout -s {name} 2 python3 {rig.lab}/wrapper.py; until grep -q parked reads; do sleep 0.1; done"
-        rig.add_worker("w", rig.add_user(), tasks=shell_task("acquire", script, more='timeout = "30s"'))
+        rig.add_worker(
+            "w",
+            rig.add_user(),
+            tasks=shell_task("acquire", script, more='timeout = "30s"\ndaemons = ["python3"]'),
+        )
         job = rig.job("run", "w", "acquire")
         need(job["state"] == "succeeded", f"{job['state']}: {job['note']}")
 

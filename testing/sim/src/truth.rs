@@ -3,6 +3,7 @@
 use sealrun_protocol::job::{State, Verdict};
 
 /// What a job's note says when it fails for a process that its task left.
+const BLAMES_A_LEFTOVER: &str = "still writing its result";
 const BLAMES_A_HELPER: &str = "in the background";
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ impl Facts {
             "succeeded, although it was cut short"
         } else if note.contains(BLAMES_A_HELPER) && !self.has_failed_writer {
             "failed for a helper that it had stopped itself"
+        } else if note.contains(BLAMES_A_LEFTOVER) && !self.was_stopped {
+            "failed for a daemon that its task declares"
         } else {
             return None;
         })

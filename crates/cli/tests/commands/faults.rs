@@ -149,7 +149,7 @@ fn a_worker_that_can_start_no_more_threads_goes_on() {
     lab.worker.kill();
     let stack = STACK_BYTES.to_string();
     lab.worker = lab.spawn_with("owner", "worker run --dir lab", &[("RUST_MIN_STACK", &stack)]);
-    let folder = lab.path("lab/jobs/jobs").join(lab.hold("a"));
+    let folder = lab.path("lab.jobs/jobs").join(lab.hold("a"));
     let status = std::fs::read_to_string(format!("/proc/{}/status", lab.worker.pid())).unwrap();
     let used = status.split_whitespace().skip_while(|word| *word != "VmSize:").nth(1).unwrap();
     let current = Some(used.parse::<u64>().unwrap() * 1024 + STACK_BYTES / 2);

@@ -40,7 +40,7 @@ fn a_job_says_when_it_ran_although_its_worker_was_away_at_its_end() {
     eventually("it starts", || began.exists());
     lab.worker.kill();
     let has_handover = |kind: &str| {
-        let all = std::fs::read_dir(lab.path("lab/jobs/handovers"));
+        let all = std::fs::read_dir(lab.path("lab.jobs/handovers"));
         all.into_iter().flatten().flatten().any(|it| it.path().extension().unwrap() == kind)
     };
     eventually("the shim is on its own", || has_handover("earlier"));
@@ -63,6 +63,17 @@ fn a_compressor_behind_the_shell_finishes_its_file() {
     let lab = Lab::start();
     lab.run("run lab script 'text=seq 1000 | (sleep 2; cat) >table &' --out result").exits(0);
     assert_eq!(lab.read("result/table").lines().count(), 1000);
+}
+
+#[test]
+fn status_names_what_a_task_has_left_and_check_names_the_task() {
+    let lab = lab_with("[tasks.serve]\ncommand = ['sh', '-c', 'sleep 600 &']\nlinger = '9m'");
+    lab.run("worker check --dir lab")
+        .exits(0)
+        .says("task serve uses `linger` and has no `daemons`");
+    lab.run("submit lab serve --key K").exits(0);
+    eventually("it is named", || lab.run("status lab/K").stdout.contains("left running: sleep"));
+    assert_eq!(lab.run("status lab/K --json").json()["state"], "running");
 }
 
 #[test]

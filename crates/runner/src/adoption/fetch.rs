@@ -50,10 +50,6 @@ impl OtherFolder {
         Self { supervisor, source: Arc::new((folders, handle)), fetched: [].into(), copying: None }
     }
 
-    pub fn supervisor(&self) -> SupervisorId {
-        self.supervisor
-    }
-
     pub fn folders(&self) -> &Folders {
         &self.source.0
     }

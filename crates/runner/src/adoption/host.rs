@@ -10,16 +10,15 @@ use sealrun_protocol::{Hash, JobId};
 
 use super::Host;
 use super::fetch::OtherFolder;
-use crate::folders::{self, Folders, if_present};
+use crate::folders::{self, ADOPTED, Folders, SUPERVISORS, if_present};
 use crate::handover::Handover;
-use crate::os::{self, Mark, SlotHolder, Tripwire};
+use crate::os::{self, Mark, SlotHolder};
+use crate::shim::Counter;
 use crate::slot::JobFiles;
 use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 
 /// Ends the name of a handover whose job a restore may have reached.
 const RESTORED: &str = "restored";
-/// Lists the latest supervisors whose jobs were taken over from another folder.
-const ADOPTED: &str = "adopted";
 /// Another folder whose disk has failed for this long is as good as deleted.
 const DEAD_AFTER: Duration = Duration::from_secs(15);
 
@@ -47,15 +46,15 @@ impl RealHost {
     /// Kills every task of this folder that has no shim, and saves what it left.
     pub fn open(folders: Folders, supervisor: SupervisorId) -> io::Result<Self> {
         let shims = holders(&folders)?;
-        let (ours, released) = (folders.mark(), folders.released_mark());
+        let ours = folders.mark();
         let is_vacant = |slot| !shims.contains_key(&slot);
-        os::kill_marked(|it| it.is_of(released) || it.is_of(ours) && is_vacant(it.slot()))?;
+        os::kill_marked(|it| it.is_of(ours) && is_vacant(it.slot()))?;
         let vacant = folders.slots()?.into_iter().filter(|&slot| is_vacant(slot));
         vacant.for_each(|slot| rescue(&folders, slot));
         let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
         let marks = shims.iter().filter_map(|(&slot, it)| Some((it.id(slot), it.mark()?)));
         let (former_names, place) = (folders.note_name(), os::place_of(&folders.name)?);
-        let proofs = folders.note("supervisors", &proof(place, supervisor));
+        let proofs = folders.note(SUPERVISORS, &proof(place, supervisor));
         Ok(Self {
             here,
             marks: marks.collect(),
@@ -72,6 +71,11 @@ impl RealHost {
 
     pub fn shims(&self) -> Vec<ShimId> {
         self.here.iter().copied().collect()
+    }
+
+    /// Once a shim has seen the job's program run: the programs that it waits for, if any.
+    pub fn start_mark(&self, job: JobId) -> Option<String> {
+        fs::read_to_string(self.folders.started(job)).ok()
     }
 
     /// Shims on a dead disk wait for ever to hand over, and would keep their jobs from ending.
@@ -95,16 +99,15 @@ impl Host for RealHost {
         let mut found = BTreeSet::new();
         let processes = if supervisors.is_empty() { Vec::new() } else { os::marked()? };
         for (pid, mark) in processes {
-            if mark.supervisor().is_some_and(|it| !supervisors.contains(&it)) {
+            let supervisor = mark.supervisor();
+            if !supervisors.contains(&supervisor) {
                 continue;
             }
-            // A shim works in its runner's folder. A shim of 0.2.0 has only its lock to name it.
+            // A shim works in its runner's folder.
             let other = match OtherFolder::of(pid, mark.slot()) {
                 Err(error) if self.is_dead(&error) => None,
                 other => other?,
             };
-            let named = mark.supervisor().or(other.as_ref().map(OtherFolder::supervisor));
-            let Some(supervisor) = named.filter(|it| supervisors.contains(it)) else { continue };
             let shim = ShimId { supervisor, slot: mark.slot() };
             found.insert(shim);
             self.seen_alive.extend(os::is_alive(pid).then_some(shim));
@@ -261,7 +264,7 @@ pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
 fn adopted(folders: &Folders) -> io::Result<Vec<(Mark, Option<SlotHolder>)>> {
     let (noted, mut all) = (folders.noted(ADOPTED), Vec::new());
     for (pid, mark) in if noted.is_empty() { Vec::new() } else { os::marked()? } {
-        if mark.supervisor().is_some_and(|it| noted.contains(&it.to_string().into())) {
+        if noted.contains(&mark.supervisor().to_string().into()) {
             let other = OtherFolder::of(pid, mark.slot())?;
             all.push((mark, other.map_or(Ok(None), |it| holder(it.folders(), mark.slot()))?));
         }
@@ -297,11 +300,11 @@ fn rescue(folders: &Folders, slot: u16) {
 }
 
 fn try_to_rescue(folders: &Folders, slot: u16) -> io::Result<()> {
-    if let Some(supervisor) = Tripwire::armed_by(folders, slot)? {
-        // A new name takes no room, and outlasts the tripwire, which the next shim replaces.
+    if let Some(supervisor) = Counter::left_open_by(folders, slot)? {
+        // A new name takes no room, and outlasts the counter, which the next shim replaces.
         let last = folders.handover(&format!("{supervisor}.{slot}.last"));
         if_present(fs::rename(&last, last.with_added_extension(RESTORED)))?;
-        fs::remove_file(folders.tripwire(slot))?;
+        fs::remove_file(folders.counter(slot))?;
     }
     folders.upgrade(slot)?;
     for path in folders.clear(slot)? {

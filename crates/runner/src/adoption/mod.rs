@@ -88,6 +88,13 @@ impl Adoption {
         self.shims.iter().map(|shim| shim.slot).collect()
     }
 
+    /// The jobs whose ends are still to be found, and whether a shim has said that it runs each.
+    pub fn awaited(&self) -> impl Iterator<Item = (JobId, bool)> {
+        let said =
+            BTreeSet::from_iter(self.handed_over.values().flat_map(|it| it.running.values()));
+        self.awaited.iter().flatten().map(move |it| (it.job, said.contains(&it.job)))
+    }
+
     pub fn needs_looks(&self) -> bool {
         !self.shims.is_empty() || self.is_behind
     }

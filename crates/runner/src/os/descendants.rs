@@ -1,6 +1,7 @@
 //! Finding and ending all the processes of a task.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::process::Child;
 use std::time::Duration;
@@ -8,10 +9,8 @@ use std::{fs, io, mem, ptr};
 
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
-use super::procfs::{self, Activity};
-use super::tree::FileId;
-use super::{Process, check};
-use crate::verdict::Status;
+use super::{Process, check, procfs};
+use crate::verdict::{Orphan, Status};
 
 pub fn is_parent(pid: u32) -> bool {
     std::os::unix::process::parent_id() == pid
@@ -29,13 +28,16 @@ pub fn resume(child: &Child) {
 }
 
 /// A shim's descendants. Readable when a child has ended, or the shim has been sent SIGTERM.
-pub struct Children(OwnedFd);
+pub struct Children {
+    signals: OwnedFd,
+    /// Of the orphans that have been listed and not yet reaped.
+    names: RefCell<HashMap<Pid, String>>,
+}
 
 pub enum Reaped {
     /// The task's own process. An error says why it never became the task's program.
     Task(Result<Status, String>),
-    /// An orphan that did not exit with 0, and its program's name.
-    Failed(Pid, String, Status),
+    Orphan(Orphan, Status),
 }
 
 impl Children {
@@ -61,7 +63,7 @@ impl Children {
             libc::sigaddset(&mut set, libc::SIGCHLD);
             libc::sigaddset(&mut set, libc::SIGTERM);
             let fd = check(libc::signalfd(-1, &set, libc::SFD_CLOEXEC | libc::SFD_NONBLOCK))?;
-            Ok(Self(OwnedFd::from_raw_fd(fd as i32)))
+            Ok(Self { signals: OwnedFd::from_raw_fd(fd as i32), names: RefCell::default() })
         }
     }
 
@@ -88,8 +90,12 @@ impl Children {
             };
             if task.is(pid) {
                 reaped.push(Reaped::Task(task.ended(status)));
-            } else if status != Status::Code(0) && !is_harmless(pid, status) {
-                reaped.push(Reaped::Failed(pid, procfs::name(pid), status));
+            } else {
+                let orphan = self.orphan(pid);
+                self.names.borrow_mut().remove(&pid);
+                if !repeats_a_status(pid, &orphan.name, status) {
+                    reaped.push(Reaped::Orphan(orphan, status));
+                }
             }
             // SAFETY: all zeros is a valid `rusage`, and the call only fills it in.
             let usage = unsafe {
@@ -101,52 +107,17 @@ impl Children {
         }
     }
 
-    /// Those that have been sent SIGKILL.
-    pub fn doomed(&self) -> Vec<Pid> {
-        let mut doomed = Vec::new();
-        each_descendant(|pid| doomed.extend(procfs::is_killed(pid).then_some(pid)));
-        doomed
+    /// The shim's children, but for the task's own process.
+    pub fn orphans(&self, task: &Process) -> Vec<Orphan> {
+        let pids = children_of(process::getpid()).into_iter().filter(|&pid| !task.is(pid));
+        pids.map(|pid| self.orphan(pid)).collect()
     }
 
-    /// Those whose parent is the shim.
-    pub fn orphans(&self) -> Vec<Pid> {
-        children_of(process::getpid())
-    }
-
-    /// Those that were left to the shim alive, while the task runs.
-    pub fn detached(&self, task: &Process) -> Vec<Pid> {
-        self.orphans().into_iter().filter(|&pid| !task.is(pid) && !procfs::is_killed(pid)).collect()
-    }
-
-    /// That process, and all below it.
-    pub fn family(&self, pid: Pid) -> Vec<Pid> {
-        let mut family = vec![pid];
-        each_below(pid, |pid| family.push(pid));
-        family
-    }
-
-    /// Those whose parent is not the shim.
-    pub fn with_parents(&self) -> Vec<Pid> {
-        let mut found = Vec::new();
-        self.orphans().into_iter().for_each(|child| each_below(child, |pid| found.push(pid)));
-        found
-    }
-
-    /// Whether it is in a process group that another of the task's processes made, as `timeout` does.
-    pub fn is_in_subgroup(&self, pid: Pid, task: &Process) -> bool {
-        process::getpgid(Some(pid)).is_ok_and(|group| group != pid && !task.is(group))
-    }
-
-    pub fn open_folders(&self) -> BTreeSet<FileId> {
-        let mut open = BTreeSet::new();
-        each_descendant(|pid| open.extend(procfs::open_folders(pid)));
-        open
-    }
-
-    pub fn activity(&self) -> Activity {
-        let mut activity = Activity::default();
-        each_descendant(|pid| activity.add(pid));
-        activity
+    fn orphan(&self, pid: Pid) -> Orphan {
+        let mut names = self.names.borrow_mut();
+        let name = procfs::name(pid, names.get(&pid));
+        names.insert(pid, name.clone());
+        Orphan { pid: pid.as_raw_pid(), name }
     }
 
     pub fn terminate(&self) {
@@ -161,19 +132,14 @@ impl Children {
 
 impl AsFd for Children {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.signals.as_fd()
     }
 }
 
-fn is_harmless(pid: Pid, status: Status) -> bool {
-    match (procfs::name(pid).as_str(), status) {
-        // Bubblewrap exits with its command's code, and never waits for the first process of its
-        // PID namespace, which exits with the same.
-        ("bwrap", Status::Code(_)) => procfs::is_init(pid),
-        // Its answer to SIGTERM, as from `ssh-agent -k`.
-        ("ssh-agent", Status::Code(2)) => true,
-        _ => false,
-    }
+/// Bubblewrap exits with its command's code, and never waits for the first process of its PID
+/// namespace, which exits with the same.
+fn repeats_a_status(pid: Pid, name: &str, status: Status) -> bool {
+    name == "bwrap" && matches!(status, Status::Code(_)) && procfs::is_init(pid)
 }
 
 fn next_ended() -> io::Result<Option<(Pid, Status)>> {
@@ -195,22 +161,12 @@ fn duration(time: libc::timeval) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000)
 }
 
-fn signal_descendants(signals: &[Signal]) {
-    each_descendant(|pid| {
-        signals.iter().for_each(|&signal| _ = process::kill_process(pid, signal))
-    });
-}
-
-fn each_descendant(visit: impl FnMut(Pid)) {
-    each_below(process::getpid(), visit);
-}
-
 /// One pass, parents first. It may miss a process that forks or is orphaned meanwhile.
-fn each_below(parent: Pid, mut visit: impl FnMut(Pid)) {
-    let mut pending = children_of(parent);
+fn signal_descendants(signals: &[Signal]) {
+    let mut pending = children_of(process::getpid());
     while let Some(pid) = pending.pop() {
         pending.extend(children_of(pid));
-        visit(pid);
+        signals.iter().for_each(|&signal| _ = process::kill_process(pid, signal));
     }
 }
 

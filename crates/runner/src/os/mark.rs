@@ -79,9 +79,8 @@ impl Mark {
         self.hard as u16
     }
 
-    /// `None` under a shim of 0.2.0, which set both limits alike.
-    pub fn supervisor(self) -> Option<SupervisorId> {
-        (self.soft != self.hard).then_some(SupervisorId(self.soft))
+    pub fn supervisor(self) -> SupervisorId {
+        SupervisorId(self.soft)
     }
 }
 

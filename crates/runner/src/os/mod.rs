@@ -13,15 +13,12 @@ mod numbers;
 mod place;
 mod procfs;
 mod program;
-mod rewinds;
 mod sandbox;
 mod shared;
 mod siblings;
 mod slot_lock;
 mod spawn;
-mod stamps;
 mod tree;
-mod tripwire;
 mod turns;
 
 use std::io;
@@ -40,17 +37,17 @@ pub use mark::{FolderMark, Mark, kill_marked, marked};
 pub use mounts::Probes;
 pub use namespace::account_name;
 pub use numbers::Number;
-pub use place::place_of;
-pub use procfs::{Activity, check_numbers, is_alive, may_be_terminating, working_folder};
+pub use place::{is_mount_point, place_of};
+pub use procfs::{check_numbers, is_alive, working_folder};
 pub use program::check_program;
 pub use sandbox::Sandbox;
 pub use shared::SharedWords;
 pub use siblings::Siblings;
 pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
-pub use stamps::Stamps;
-pub use tree::{Entry, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk};
-pub use tripwire::Tripwire;
+pub use tree::{
+    Entry, copy_readable, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk,
+};
 pub use turns::{Turn, Turns};
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
@@ -77,6 +74,10 @@ pub fn pipe() -> io::Result<(OwnedFd, OwnedFd)> {
 /// Reads into the buffer's spare capacity, which is not zeroed first.
 pub fn read_more(source: BorrowedFd, buffer: &mut Vec<u8>) -> io::Result<usize> {
     Ok(rustix::io::read(source, rustix::buffer::spare_capacity(buffer))?)
+}
+
+pub fn account() -> u32 {
+    rustix::process::geteuid().as_raw()
 }
 
 pub fn is_link_loop(error: &io::Error) -> bool {

@@ -1,7 +1,7 @@
 //! Starting shims and tasks.
 
 use std::cell::UnsafeCell;
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
@@ -22,12 +22,14 @@ use crate::verdict::Status;
 /// Nine such tasks weigh as much as one thread of a worker. With more, a sweep would all but stop
 /// beside a long job that uses every core.
 const YIELDING_NICE: i32 = 10;
+/// `pkill sealrun` must miss it, since a shim takes SIGTERM for a shutdown.
+const SHIM_NAME: &CStr = c"job-shim";
 const STACK_BYTES: usize = 16 * 1024;
 
 /// Runs this very executable again, even if an upgrade has replaced its file.
 pub fn spawn_self(flag: &str, first: BorrowedFd, second: BorrowedFd) -> io::Result<Child> {
     std::process::Command::new("/proc/self/exe")
-        .arg0("sealrun-shim")
+        .arg0(OsStr::from_bytes(SHIM_NAME.to_bytes()))
         .arg(flag)
         .stdin(first.try_clone_to_owned()?)
         .stdout(second.try_clone_to_owned()?)
@@ -41,7 +43,7 @@ pub fn spawn_self(flag: &str, first: BorrowedFd, second: BorrowedFd) -> io::Resu
 pub fn take_channels() -> io::Result<(Channel, Channel)> {
     // SAFETY: this only sets a flag on descriptors. Kernels before 5.11 refuse, harmlessly.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-    let _ = rustix::thread::set_name(c"sealrun-shim");
+    let _ = rustix::thread::set_name(SHIM_NAME);
     let first = io::stdin().as_fd().try_clone_to_owned()?;
     let second = io::stdout().as_fd().try_clone_to_owned()?;
     let null = File::options().read(true).write(true).open("/dev/null")?;
@@ -174,11 +176,6 @@ impl Process {
     /// Whether the program is known to have run.
     pub fn has_started(&self) -> bool {
         if self.reaped { self.has_run } else { procfs::has_called_exec(self.pid) == Some(true) }
-    }
-
-    /// Whether it is alive, and SIGTERM would end it at once.
-    pub fn would_die_of_term(&self) -> bool {
-        !self.reaped && procfs::would_die_of_term(self.pid)
     }
 
     /// Its number may have gone to another process since it was reaped.

@@ -5,11 +5,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
-use rustix::fs::{
-    self, Access, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat, StatxFlags, StatxTimestamp,
-};
+use rustix::fs::{self, Access, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 use rustix::path::Arg;
 use sealrun_protocol::Hash;
@@ -34,13 +31,9 @@ struct Level {
 }
 
 /// A device and an inode.
-pub type FileId = (u64, u64);
+type FileId = (u64, u64);
 
 impl Entry<'_> {
-    pub fn id(&self) -> FileId {
-        id_of(&self.stat)
-    }
-
     pub fn is_dir(&self) -> bool {
         self.kind() == FileType::Directory
     }
@@ -55,31 +48,11 @@ impl Entry<'_> {
         if self.stat.st_nlink > 1 { 0 } else { self.bytes().min(self.stat.st_blocks as u64 * 512) }
     }
 
-    /// It wraps round, so it only shows a change.
-    pub fn modified_ns(&self) -> u64 {
-        (self.stat.st_mtime as u64)
-            .wrapping_mul(1_000_000_000)
-            .wrapping_add(self.stat.st_mtime_nsec)
-    }
-
     /// Whether it is a folder that a walk passes over.
-    pub fn is_closed(&self) -> bool {
+    fn is_closed(&self) -> bool {
         let rights = Access::READ_OK | Access::EXEC_OK;
         self.is_dir()
             && fs::accessat(self.parent, self.name, rights, AtFlags::empty()) == Err(Errno::ACCESS)
-    }
-
-    /// Of a regular file, where the file system records births.
-    pub fn born_and_modified(&self) -> Option<(SystemTime, SystemTime)> {
-        let wanted = StatxFlags::BTIME | StatxFlags::MTIME;
-        let found = fs::statx(self.parent, self.name, AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
-        let time = |at: StatxTimestamp| {
-            SystemTime::UNIX_EPOCH
-                .checked_add(Duration::new(at.tv_sec.try_into().ok()?, at.tv_nsec))
-        };
-        let is_known = StatxFlags::from_bits_retain(found.stx_mask).contains(wanted);
-        let times = time(found.stx_btime).zip(time(found.stx_mtime));
-        times.filter(|_| is_known && self.kind() == FileType::RegularFile)
     }
 
     pub fn link_target(&self) -> io::Result<Option<PathBuf>> {
@@ -161,21 +134,38 @@ pub fn sync_tree(root: &Path) -> io::Result<()> {
 /// Copies a tree with its files' times, as `cp -a` does. `to` must not exist.
 pub fn copy_tree(root: &Path, to: &Path) -> io::Result<()> {
     crate::folders::make_dir(to)?;
+    walk(root, |entry| copy_entry(entry, root, to))
+}
+
+/// Likewise, but passes over what vanishes or can never be read. Returns whether there was none.
+pub fn copy_readable(root: &Path, to: &Path) -> io::Result<bool> {
+    crate::folders::make_dir(to)?;
+    let mut is_whole = enter(CWD, root)?.is_some();
     walk(root, |entry| {
-        let (to, mode) = (to.join(entry.path), Mode::from_raw_mode(entry.stat.st_mode));
-        if let Some(target) = entry.link_target()? {
-            return std::os::unix::fs::symlink(target, to);
+        match copy_entry(entry, root, to) {
+            Err(error) if crate::folders::is_lasting(&error) => is_whole = false,
+            copied => copied?,
         }
-        match entry.kind() {
-            FileType::Directory => Ok(fs::mkdir(to, mode | Mode::RWXU)?),
-            FileType::RegularFile => {
-                let from = root.join(entry.path);
-                std::fs::copy(&from, &to)?;
-                std::fs::File::open(to)?.set_modified(from.metadata()?.modified()?)
-            }
-            kind => Ok(fs::mknodat(CWD, to, kind, mode, entry.stat.st_rdev)?),
+        is_whole &= !entry.is_closed();
+        Ok(())
+    })?;
+    Ok(is_whole)
+}
+
+fn copy_entry(entry: &Entry, root: &Path, to: &Path) -> io::Result<()> {
+    let (to, mode) = (to.join(entry.path), Mode::from_raw_mode(entry.stat.st_mode));
+    if let Some(target) = entry.link_target()? {
+        return std::os::unix::fs::symlink(target, to);
+    }
+    match entry.kind() {
+        FileType::Directory => Ok(fs::mkdir(to, mode | Mode::RWXU)?),
+        FileType::RegularFile => {
+            let from = root.join(entry.path);
+            std::fs::copy(&from, &to)?;
+            std::fs::File::open(to)?.set_modified(from.metadata()?.modified()?)
         }
-    })
+        kind => Ok(fs::mknodat(CWD, to, kind, mode, entry.stat.st_rdev)?),
+    }
 }
 
 /// Deletes a file or a tree, as far as it can. A file system that is mounted inside is left alone.

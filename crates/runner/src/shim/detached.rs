@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sealrun_protocol::JobId;
 
-use super::{Order, RETRY_AFTER, Shim};
+use super::{Counter, Order, RETRY_AFTER, Shim};
 use crate::folders::{self, Folders};
 use crate::slot::Draft;
 use crate::{Finished, os};
@@ -34,7 +34,7 @@ impl Shim<'_> {
         }
         self.detach(None);
         if let Some(last) = last {
-            self.tripwire.take().into_iter().for_each(os::Tripwire::disarm);
+            self.counter.take().into_iter().for_each(Counter::close);
             let stop = self.folders.stop(last.job);
             write(
                 self.slot.last(last, &self.folders),

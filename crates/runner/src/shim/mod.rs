@@ -5,7 +5,7 @@
 
 mod detached;
 mod environment;
-mod linger;
+mod folder_check;
 mod logs;
 mod unstored;
 mod watch;
@@ -24,17 +24,18 @@ use sealrun_protocol::{JobId, Now};
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Stamps,
-    Tripwire, Turn, Turns,
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Turn, Turns,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
+pub use folder_check::Counter;
+use folder_check::Pinned;
 use logs::Logs;
 
 /// The only argument of a shim.
-pub const FLAG: &str = "--sealrun-shim";
+pub const FLAG: &str = "--job-shim";
 /// How often a full or failing disk is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -61,7 +62,7 @@ struct Shim<'a> {
     folders: Folders,
     lock: SlotLock,
     /// The last job's, for the next.
-    tripwire: Option<Tripwire>,
+    counter: Option<Counter>,
     named_parent: Option<OwnedFd>,
     /// Set once the worker is gone.
     handing_over: OnceCell<Option<JoinHandle<()>>>,
@@ -91,8 +92,8 @@ struct Running {
     began: Instant,
     started_ms: u64,
     number: Number,
-    tripwire: Tripwire,
-    stamps: Stamps,
+    counter: Counter,
+    out: Pinned,
 }
 
 impl<'a> Shim<'a> {
@@ -124,7 +125,7 @@ impl<'a> Shim<'a> {
             slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             folders,
             lock,
-            tripwire: None,
+            counter: None,
             named_parent: os::watch_named_parent(),
             handing_over: OnceCell::new(),
             keepers: RefCell::default(),
@@ -246,14 +247,14 @@ impl<'a> Shim<'a> {
             fs::rename(&waiting, &inputs)?;
         }
         self.lock.renew();
-        let tripwire = Tripwire::arm(self.tripwire.take(), &self.folders, self.slot.id())?;
-        let stamps = Stamps::new(&workspace);
+        let counter = Counter::renew(self.counter.take(), &self.folders, self.slot.id())?;
+        let out = Pinned::open(self.folders.full_name(&workspace.join(OUT)))?;
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.
         self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, started_ms, number, tripwire, stamps })
+        Ok(Running { process, logs, workspace, began, started_ms, number, counter, out })
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {

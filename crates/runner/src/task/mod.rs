@@ -1,5 +1,6 @@
 //! The `[tasks]` table of `worker.toml`, and the commands that it allows.
 
+mod daemons;
 mod param;
 mod template;
 
@@ -13,6 +14,7 @@ use sealrun_protocol::message::{ParamInfo, TaskInfo};
 use sealrun_protocol::{Hash, JobId, MAX_NAMED_READERS, Reader, codec};
 use serde::Deserialize;
 
+use crate::verdict::EndRules;
 pub use param::ValueError;
 use param::{Param, Scalar};
 use template::Template;
@@ -23,6 +25,7 @@ pub(crate) const INPUTS_TOKEN: &str = "\0";
 /// Leaves room under the limit of a payload for the archive's own entries.
 const DEFAULT_MAX_OUTPUT: u64 = 16 << 30;
 const DEFAULT_STOP_GRACE: Duration = Duration::from_secs(5);
+const DEFAULT_LINGER: Duration = Duration::from_secs(3600);
 const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// Arguments and variables together. Linux refuses any one of them that is longer.
 const MAX_COMMAND_BYTES: usize = 127 * 1024;
@@ -52,6 +55,7 @@ pub struct Task {
     outputs: Vec<Template>,
     timeout: Option<Duration>,
     linger: Option<Duration>,
+    daemons: Option<Vec<String>>,
     stop_grace: Duration,
     max_output: u64,
     stops_at_limit: bool,
@@ -84,7 +88,7 @@ pub struct Launch {
     #[n(5)]
     pub(crate) timeout: Option<Duration>,
     #[n(6)]
-    pub(crate) stop_grace: Duration,
+    pub(crate) end_rules: EndRules,
     #[n(7)]
     pub(crate) max_output: u64,
     /// The name of the job's user, and its key, which the caller fills in for the task to see.
@@ -95,8 +99,6 @@ pub struct Launch {
     /// Patterns that must each match something in the output folder.
     #[n(10)]
     pub(crate) outputs: Vec<String>,
-    #[n(11)]
-    pub(crate) linger: Option<Duration>,
     /// Whether its task consumes something, so that even its scratch files may be all that it gave.
     #[n(12)]
     pub(crate) keeps_scratch: bool,
@@ -142,6 +144,20 @@ impl Tasks {
         self.0.iter().filter_map(check).collect()
     }
 
+    /// Names the tasks that show a sign of leaving or killing processes, and have no `daemons`.
+    pub fn missing_daemons(&self) -> Vec<String> {
+        let check = |(name, task): (&String, &Task)| {
+            let sign = daemons::sign_in(task.command.iter().map(|word| word.fill(&[].into())));
+            let sign = task.linger.map(|_| "linger").or(sign)?;
+            Some(format!(
+                "task {name} uses `{sign}` and has no `daemons` line, so its job fails if a process \
+                 that it leaves is stopped or ends badly; name those that do not matter, as in \
+                 `daemons = [\"Xvfb\"]`, or write `daemons = []`"
+            ))
+        };
+        self.0.iter().filter(|(_, task)| task.daemons.is_none()).filter_map(check).collect()
+    }
+
     /// What users may know of the tasks. Commands and variables stay on the worker.
     pub fn describe(&self) -> Vec<TaskInfo> {
         let describe = |(name, task): (&String, &Task)| TaskInfo {
@@ -157,7 +173,8 @@ impl Tasks {
 
 impl Task {
     /// Changes with anything that changes what a job does, but not with descriptions,
-    /// `slots`, `require_key`, `reserve`, `linger`, `stop_grace`, `pause_on_interrupt` or `readers`.
+    /// `slots`, `require_key`, `reserve`, `linger`, `daemons`, `stop_grace`, `pause_on_interrupt` or
+    /// `readers`.
     pub fn digest(&self) -> Hash {
         self.digest
     }
@@ -222,7 +239,11 @@ impl Task {
             env,
             input_files,
             timeout: self.timeout,
-            stop_grace: self.stop_grace,
+            end_rules: EndRules {
+                stop_grace: self.stop_grace,
+                linger: self.linger.unwrap_or(DEFAULT_LINGER),
+                daemons: self.daemons.clone().unwrap_or_default(),
+            },
             max_output: self.max_output,
             stops_at_limit: self.stops_at_limit,
             user: String::new(),
@@ -230,7 +251,6 @@ impl Task {
             yields: false,
             key: None,
             outputs,
-            linger: self.linger,
             keeps_scratch: self.require_key,
         })
     }
@@ -275,6 +295,7 @@ struct Definition {
     outputs: Vec<String>,
     timeout: Option<String>,
     linger: Option<String>,
+    daemons: Option<Vec<String>>,
     stop_grace: Option<String>,
     max_output: Option<Scalar>,
     reserve: Option<Scalar>,
@@ -307,6 +328,7 @@ impl TryFrom<Definition> for Task {
         if written.readers.len() > MAX_NAMED_READERS {
             return Err(format!("`readers` can name at most {MAX_NAMED_READERS}; use a group"));
         }
+        daemons::check(written.daemons.as_deref().unwrap_or_default())?;
         for (name, param) in &mut written.params {
             if !template::is_name(name) {
                 return Err(format!("parameter {name:?} must be named with letters, digits, _, -"));
@@ -340,6 +362,7 @@ impl TryFrom<Definition> for Task {
             env: template::env(&written.env, &written.params)?,
             stop_grace: duration("stop_grace", written.stop_grace)?.unwrap_or(DEFAULT_STOP_GRACE),
             reserve: size("reserve", written.reserve)?,
+            daemons: written.daemons,
             slots: written.slots,
             require_key: written.require_key,
             pause_on_interrupt: written.pause_on_interrupt,

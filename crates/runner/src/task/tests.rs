@@ -200,3 +200,22 @@ fn a_files_pattern_is_on_its_name_but_an_earlier_releases_job_still_runs() {
     assert!(task.check(&given("in/sample")).is_ok() && task.check(&given("s/budget")).is_err());
     assert!(task.launch(JobId::default(), &given("s/budget")).is_ok());
 }
+
+#[test]
+fn tasks_that_seem_to_need_daemons_are_named_until_they_have_the_line() {
+    let script = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&script, "pool <- parallel::makeCluster(2)").unwrap();
+    let text = format!(
+        "agent = {{ command = ['a'], linger = '1s' }}
+        fit = {{ command = ['Rscript', {:?}] }}
+        killer = {{ command = ['sh', '-c', 'a & b; kill -9 $!'] }}
+        plain = {{ command = ['sh', '-c', 'a & b; kill $!'] }}
+        settled = {{ command = ['a'], linger = '1s', daemons = [] }}",
+        script.path()
+    );
+    let warnings = toml::from_str::<Tasks>(&text).unwrap().missing_daemons();
+    let named = Vec::from_iter(warnings.iter().flat_map(|it| it.split(' ').nth(1)));
+    assert_eq!(named, ["agent", "fit", "killer"]);
+    let error = toml::from_str::<Task>("command = ['a']\ndaemons = ['/usr/bin/R']").unwrap_err();
+    assert!(error.to_string().contains("takes programs' names"), "{error}");
+}

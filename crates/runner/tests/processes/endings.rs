@@ -1,25 +1,27 @@
 //! A job succeeds only if its work ended by itself.
 
 use std::io::Write;
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
-use sealrun_runner::{End, Remarks};
+use sealrun_runner::{Adoptee, End, Remarks};
 
 use crate::rig::{self, Rig, alive, job, until};
 
 pub fn trials() -> Vec<libtest_mimic::Trial> {
     let mut trials = crate::trials![
         a_shutdown_interrupts_a_job_however_its_task_takes_it,
-        a_signal_that_reaches_only_the_shim_spoils_no_job,
+        a_signal_to_the_shim_spoils_only_the_job_that_it_has,
         a_leftover_that_is_stopped_from_outside_fails_the_job,
+        the_programs_that_a_job_waits_for_are_told_to_this_worker_and_the_next,
+        a_result_folder_that_was_deleted_or_replaced_is_not_vouched_for,
         a_leftover_may_stop_its_own_helper,
-        only_linger_excuses_the_sigkill_of_a_detached_process,
+        only_daemons_excuses_the_sigkill_of_a_detached_process,
         no_signal_is_excused_for_a_detached_writer,
-        only_outputs_excuse_the_stop_of_an_unknown_daemon,
+        only_daemons_excuses_the_stop_of_an_unknown_daemon,
         a_task_that_was_woken_to_park_is_not_taken_for_spared,
-        a_file_that_is_put_back_from_a_backup_is_noticed,
         a_cancel_kill_or_timeout_of_leftovers_is_no_success,
         linger_excuses_no_process_that_is_at_work,
         a_leftover_whose_main_thread_has_ended_is_seen,
@@ -79,13 +81,12 @@ fn a_shutdown_interrupts_a_job_however_its_task_takes_it() {
     }
 }
 
-/// As `pkill sealrun` sends.
-fn a_signal_that_reaches_only_the_shim_spoils_no_job() {
+fn a_signal_to_the_shim_spoils_only_the_job_that_it_has() {
     let rig = Rig::new(1);
     rig.script(1, "sleep 3; echo $PPID >$LAB/pids; sleep 5", "");
     let shim = pids(&rig)[0];
     terminate(shim);
-    assert_eq!(rig.next().remarks, Remarks::default());
+    assert!(rig.next().remarks.unvouched);
     terminate(shim);
     assert_eq!(rig.run(2, "sleep 0.1", "").remarks, Remarks::default());
 }
@@ -106,18 +107,19 @@ fn a_leftover_that_is_stopped_from_outside_fails_the_job() {
     assert!(remarks.incomplete && remarks.notes[0].contains("sleep was killed by signal 15"));
 }
 
-fn only_linger_excuses_the_sigkill_of_a_detached_process() {
-    let rig = Rig::new(3);
+fn only_daemons_excuses_the_sigkill_of_a_detached_process() {
+    let rig = Rig::new(4);
     let cases = [
         ("/dev/null", "", true),
         ("reads", "linger = '9s'", true),
-        ("$TMPDIR/log", "linger = '9s'", false),
+        ("$TMPDIR/log", "linger = '9s'", true),
+        ("$TMPDIR/log", "daemons = ['sleep']", false),
     ];
     for (n, (file, settings, _)) in (0..).zip(cases) {
         let script = format!("(sleep 600 >{file} & echo $! >pid); sleep 4; kill -9 $(cat pid)");
         rig.script(n, &script, settings);
     }
-    for done in [rig.next(), rig.next(), rig.next()] {
+    for done in cases.map(|_| rig.next()) {
         let (_, case) = (0..).zip(cases).find(|(n, _)| job(*n) == done.job).unwrap();
         assert_eq!(done.remarks.incomplete, case.2, "{case:?}");
     }
@@ -128,14 +130,16 @@ fn no_signal_is_excused_for_a_detached_writer() {
     let stop = "sleep 4; kill $(cat pid)";
     let cases = [
         (format!("(sleep 600 >reads & echo $! >pid); {stop}"), true),
-        (format!("(sleep 600 >$TMPDIR/log & echo $! >pid); {stop}"), false),
+        (format!("(sleep 600 >$TMPDIR/log & echo $! >pid); {stop}"), true),
         (format!("sleep 600 >reads & echo $! >pid; {stop}"), false),
-        ("(sleep 600 2>log & echo $! >pid); sleep 4; kill -PIPE $(cat pid)".into(), false),
-        // It is stopped together with its parent, and takes a while.
+        ("(sleep 600 2>log & echo $! >pid); sleep 4; kill -PIPE $(cat pid)".into(), true),
+        ("timeout 2 sh -c 'sleep 600 >reads; :'; sleep 1".into(), false),
+        ("bash -c 'head -n 3 < <(yes) >reads'; sleep 1".into(), false),
+        // It is stopped together with its parent, but then runs alone for a while.
         (
             r#"timeout 2 sh -c "(trap 'sleep 3; exit 143' TERM; sleep 600) >reads; :"; sleep 5"#
                 .into(),
-            false,
+            true,
         ),
     ];
     (0..).zip(&cases).for_each(|(n, (script, _))| rig.script(n, script, "stop_grace = '1m'"));
@@ -145,12 +149,53 @@ fn no_signal_is_excused_for_a_detached_writer() {
     }
 }
 
-fn only_outputs_excuse_the_stop_of_an_unknown_daemon() {
+fn only_daemons_excuses_the_stop_of_an_unknown_daemon() {
     let rig = Rig::new(1);
     let script = "mkfifo $TMPDIR/in; cat <>$TMPDIR/in & sleep 1; echo 1 >reads";
-    let remarks = rig.run(1, script, "linger = '1s'").remarks;
-    assert!(remarks.incomplete && remarks.notes[0].contains("`outputs`"), "{remarks:?}");
-    assert!(!rig.run(2, script, "linger = '1s'\noutputs = ['reads']").remarks.incomplete);
+    let remarks = rig.run(1, script, "linger = '1s'\noutputs = ['reads']").remarks;
+    assert!(
+        remarks.incomplete && remarks.notes[0].contains(r#"`daemons = ["cat"]`"#),
+        "{remarks:?}"
+    );
+    assert!(!rig.run(2, script, "daemons = ['cat']").remarks.incomplete);
+    // Linux cuts the daemon's name short. The writer beside it is still waited for.
+    let script = "ln -s $(which sleep) ~/instrument-monitor; ~/instrument-monitor 600 & \
+        (sleep 2; echo 1 >reads) &";
+    let remarks =
+        rig.run(3, script, "daemons = ['instrument-monitor']\noutputs = ['reads']").remarks;
+    assert!(!remarks.incomplete, "{remarks:?}");
+}
+
+fn the_programs_that_a_job_waits_for_are_told_to_this_worker_and_the_next() {
+    let top = rig::new_lab();
+    let start = || {
+        let (rig, (sender, told)) =
+            (Rig::within(std::path::PathBuf::from(top.path()), 1, true), mpsc::channel());
+        rig.runner.on_running(move |job, programs| drop(sender.send((job, programs))));
+        (rig, move || until(|| told.try_recv() == Ok((job(1), Some("sleep".into())))))
+    };
+    let (rig, await_word) = start();
+    rig.script(1, "sleep 600 &", "");
+    await_word();
+    let supervisor = Some(rig.runner.id());
+    drop(rig);
+    let (rig, await_word) = start();
+    rig.runner.adopt(vec![Adoptee { job: job(1), supervisor, may_requeue: true }]);
+    await_word();
+}
+
+fn a_result_folder_that_was_deleted_or_replaced_is_not_vouched_for() {
+    let rig = Rig::new(1);
+    let cases = [
+        ("rm -r $PWD", true),
+        ("rm -r $PWD; mkdir $SEALRUN_OUT", true),
+        ("mv $PWD $PWD.old; cp -a $PWD.old $PWD", true),
+        ("rm *; rm -r ~ $TMPDIR; touch -d 1981-02-03 . ..; chmod 0 . ..", false),
+    ];
+    for (n, (script, is_lost)) in (0..).zip(cases) {
+        let done = rig.run(n, &format!("echo 1 >reads; {script}"), "");
+        assert_eq!(done.remarks.unvouched, is_lost, "{script}");
+    }
 }
 
 fn a_task_that_was_woken_to_park_is_not_taken_for_spared() {
@@ -163,37 +208,6 @@ fn a_task_that_was_woken_to_park_is_not_taken_for_spared() {
     thread::sleep(Duration::from_secs(2));
     terminate(shim);
     assert!(rig.next().remarks.unvouched);
-}
-
-fn a_file_that_is_put_back_from_a_backup_is_noticed() {
-    let restores = [
-        ("cp -p $COPY $FILE", true),
-        ("cp -p $COPY $FILE.new; mv $FILE.new $FILE", true),
-        // Its length stays as it is.
-        ("cp -p same $COPY; echo 2 >same; cp -p $COPY same", true),
-        ("cp -p same $COPY; rm same; cp -p $COPY same", true),
-        ("chmod -R a+r .; ln same other; rm other; : >>same; mv same x; mv x same", false),
-    ];
-    for (restore, is_noticed) in restores {
-        let rig = Rig::new(1);
-        let step = |n| {
-            format!(
-                "echo {n} >>reads; touch $LAB/at{n}; until [ -e $LAB/go{n} ]; do sleep 0.1; done"
-            )
-        };
-        rig.script(1, &format!("echo 1 >same; {}; {}", step(1), step(2)), "");
-        let run = |script: &str| {
-            let names = "FILE=$(echo $PWD/worker/run/work/0/*/out/reads); COPY=$PWD/copy";
-            let mut shell = std::process::Command::new("sh");
-            shell.args(["-ec", &format!("{names}; {script}")]).current_dir(rig.top());
-            assert!(shell.status().unwrap().success());
-        };
-        until(|| rig.lab().join("at1").exists());
-        run("cp -p $FILE $COPY; cat worker/run/work/0.tripwire >/dev/null; sleep 2; touch lab/go1");
-        until(|| rig.lab().join("at2").exists());
-        run(&format!("(cd ${{FILE%/*}}; {restore}); touch lab/go2"));
-        assert_eq!(rig.next().remarks.unvouched, is_noticed, "{restore}");
-    }
 }
 
 fn a_leftover_may_stop_its_own_helper() {

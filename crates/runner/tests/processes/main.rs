@@ -4,6 +4,7 @@ mod endings;
 mod handover;
 mod output;
 mod rig;
+mod run_folder;
 mod shell;
 
 use std::collections::BTreeSet;
@@ -55,6 +56,7 @@ fn main() {
     trials.extend(endings::trials());
     trials.extend(output::trials());
     trials.extend(handover::trials());
+    trials.extend(run_folder::trials());
     trials.extend(shell::trials());
     if std::env::var_os("NESTED").is_none() {
         trials.extend(trials![all_of_this_holds_where_mounts_are_forbidden]);

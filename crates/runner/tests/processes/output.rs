@@ -97,7 +97,7 @@ fn a_daemon_is_stopped_and_named() {
     let rig = Rig::new(1);
     let script = STUBBORN.replace("; wait; sleep 600", "; exec 3>$TMPDIR/log; setsid sleep 600 &");
     let script = script.replace("touch partial;", "touch partial; cd /;");
-    let done = rig.run(1, &script, "stop_grace = '100ms'\nlinger = '3s'");
+    let done = rig.run(1, &script, "stop_grace = '100ms'\ndaemons = ['sleep']");
     assert_eq!((done.end, done.remarks.incomplete), (End::Exited(0), false));
     assert_eq!(done.remarks.notes, ["it left processes running, which were stopped: sleep"]);
     assert!(!alive(rig.stubborn_pids().daemon));
@@ -147,7 +147,7 @@ fn a_helper_that_the_task_stops_is_no_failure() {
     let rig = Rig::new(1);
     let scripts = [
         "sleep 600 & kill $!",
-        "sleep 600 & trap 'kill -9 $!' EXIT",
+        "sleep 600 & trap 'kill $!' EXIT",
         "yes | cat >/dev/null & sleep 0.05; kill $!",
         "(trap 'sleep 0.05; exit 143' TERM; touch up; while :; do sleep 0.01; done) & \
          until [ -e up ]; do sleep 0.01; done; kill $!",

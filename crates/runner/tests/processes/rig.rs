@@ -39,9 +39,19 @@ impl Rig {
     }
 
     pub fn within(top: impl AsRef<Path> + 'static, slots: u32, sandbox: bool) -> Self {
+        let dir = top.as_ref().join("worker/run");
+        Self::with_run_folder(top, dir, slots, sandbox)
+    }
+
+    pub fn with_run_folder(
+        top: impl AsRef<Path> + 'static,
+        dir: PathBuf,
+        slots: u32,
+        sandbox: bool,
+    ) -> Self {
         let worker = top.as_ref().join("worker");
         let siblings = Some(Siblings { parent: top.as_ref().into(), files: vec!["key".into()] });
-        let (dir, private) = (worker.join("run"), vec![worker, top.as_ref().join("secrets")]);
+        let private = vec![worker, top.as_ref().join("secrets")];
         let config = Config { dir, slots, private, siblings, sandbox };
         let (sender, finished) = mpsc::channel();
         let runner = Runner::start(config, move |done| drop(sender.send(done))).unwrap();

@@ -50,6 +50,11 @@ impl<D: Disk> Worker<D> {
         self.sessions.send_to_watchers(job, &WorkerMessage::Progress(job, progress, None));
     }
 
+    /// A launched job's program has begun. Once its command has exited, it waits for these others.
+    pub fn handle_running(&mut self, job: JobId, awaited: Option<String>) {
+        self.scheduler.note_running(job, awaited, self.now.tick);
+    }
+
     /// How many of the jobs that have not started would fail under these tasks, and why one would.
     pub fn misfits(&self, tasks: &Tasks) -> Option<(usize, String)> {
         let jobs = self.scheduler.jobs();

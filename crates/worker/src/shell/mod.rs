@@ -28,7 +28,7 @@ use anyhow::{Context as _, Result, bail};
 use sealrun_journal::Settings;
 use sealrun_link::{Alarm, Link, LinkEvent};
 use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
-use sealrun_runner::{Finished, Runner};
+use sealrun_runner::{Finished, Runner, prepare_run_folder, recover_run_folder};
 use sealrun_storage::{Memo, RealDisk};
 use std::{
     collections::HashMap,
@@ -50,8 +50,6 @@ use tokio::{
 const TURN: Duration = Duration::from_millis(2);
 /// Replies wait in the state machine, which holds them more cheaply, while the link has this much.
 const LINK_BACKLOG_BYTES: usize = 1 << 20;
-/// The runner's folder, in the worker's.
-const JOBS: &str = "jobs";
 
 pub type OnSynced = Box<dyn Fn() + Send + Sync>;
 pub type OnFinished = Box<dyn Fn(Finished) + Send + Sync>;
@@ -60,6 +58,7 @@ enum Event {
     Synced,
     Finished(Finished),
     Delayed(JobId, Option<String>),
+    Running(JobId, Option<String>),
     Measured(Vec<(JobId, u64)>),
     Tried(JobId, Box<Tried>),
     Log(SessionId, (JobId, Stream, u64), Vec<u8>),
@@ -180,8 +179,14 @@ pub async fn serve<L: Launcher + 'static>(
         tracing::warn!("the hard limit on open files allows only {slots} slots");
         worker.limit_slots(slots);
     }
+    // A worker that is being recovered catches up, restores its settings and stops.
+    let is_recovery = config.text.is_empty();
+    let prepare = if is_recovery { recover_run_folder } else { prepare_run_folder };
+    let run_folder =
+        prepare(&dir, identity.address()).context("cannot prepare a folder for running jobs")?;
+    guard.add_run_folder(&run_folder);
     let tasks = sealrun_runner::Config {
-        dir: dir.join(JOBS),
+        dir: run_folder,
         slots: slots as u32,
         private: privacy::hidden(&dir, &config.hide),
         siblings: privacy::other_workers(&dir),
@@ -212,10 +217,10 @@ pub async fn serve<L: Launcher + 'static>(
 
     if let Some(supervisor) = launcher.supervisor() {
         worker.set_supervisor(supervisor);
+        let report = forward(&sender, |(job, awaited)| Event::Running(job, awaited));
+        launcher.files().on_running(move |job, awaited| report((job, awaited)));
         launcher.files().on_delay(move |job, why| drop(sender.send(Event::Delayed(job, why))));
     }
-    // A worker that is being recovered catches up, restores its settings and stops.
-    let is_recovery = config.text.is_empty();
     let stopping = is_recovery.then_some(Stopping::Finishing(None));
     if stopping.is_some() {
         worker.handle_stop();
@@ -345,6 +350,7 @@ impl Shell {
             Event::Synced => self.worker.handle_synced(now)?,
             Event::Finished(finished) => self.worker.handle_finished(finished, now)?,
             Event::Delayed(job, why) => self.worker.handle_delayed(job, why),
+            Event::Running(job, awaited) => self.worker.handle_running(job, awaited),
             Event::Measured(written) => self.worker.handle_measured(written, now),
             Event::Tried(job, tried) => self.worker.handle_tried(job, *tried, now)?,
             Event::Log(to, at, bytes) => self.worker.handle_log(to, at, bytes),

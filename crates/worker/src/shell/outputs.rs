@@ -49,6 +49,8 @@ pub(super) struct Outputs {
 #[derive(Clone)]
 struct Folders {
     dir: PathBuf,
+    /// Where output is set aside, if not in `dir`.
+    keep_in: Option<PathBuf>,
     runner: Runner,
     store: BlobStore,
 }
@@ -65,7 +67,7 @@ impl Outputs {
         store: BlobStore,
         events: mpsc::UnboundedSender<Event>,
     ) -> Self {
-        let folders = Folders { dir, runner, store };
+        let folders = Folders { keep_in: runner.own_place_to_keep(&dir), dir, runner, store };
         let ((to_sweep, mut waiting), shared) = (mpsc::unbounded_channel(), folders.clone());
         let sweeper = tokio::spawn(async move {
             let mut batch = Vec::new();
@@ -173,7 +175,11 @@ impl Outputs {
 
 impl Folders {
     fn output(&self, job: JobId, folder: Option<PathBuf>) -> JobOutput {
-        JobOutput::new(self.store.shelf().clone(), job, folder, kept::path(&self.dir, job))
+        let usual = kept::path(&self.dir, job);
+        // An earlier run may have set it aside already.
+        let keep_in = self.keep_in.as_ref().filter(|_| folder.is_some() || !usual.exists());
+        let aside = keep_in.map_or(usual, |place| place.join(job.to_string()));
+        JobOutput::new(self.store.shelf().clone(), job, folder, aside)
     }
 
     fn folder(&self, job: JobId) -> io::Result<Option<PathBuf>> {

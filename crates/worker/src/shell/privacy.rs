@@ -11,7 +11,7 @@ use std::{
     io,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -20,6 +20,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 pub(super) struct Guard {
     folder: File,
     key: File,
+    run_folder: OnceLock<File>,
 }
 
 impl Guard {
@@ -27,12 +28,16 @@ impl Guard {
     pub(super) fn new(dir: &Path) -> Result<Arc<Self>> {
         let (folder, key) = (File::open(dir)?, File::open(dir.join(setup::IDENTITY))?);
         close(&folder).with_context(|| format!("cannot run `chmod 700` on {}", dir.display()))?;
-        Ok(Self { folder, key }.into())
+        Ok(Self { folder, key, run_folder: OnceLock::new() }.into())
     }
 
-    /// Closes the folder and its key if they are found open.
+    pub(super) fn add_run_folder(&self, dir: &Path) {
+        let _ = File::open(dir).map(|folder| self.run_folder.set(folder));
+    }
+
+    /// Closes the folders and the key if they are found open.
     pub(super) fn check(&self) {
-        if let Err(error) = close(&self.folder) {
+        if let Err(error) = close(&self.folder).and(self.run_folder.get().map_or(Ok(()), close)) {
             tracing::warn!(%error, "cannot close the worker's folder to other accounts");
         }
         // It may be a read-only mount, which no task can change either.

@@ -1,7 +1,7 @@
 //! The ways in which a worker stops, and what becomes of its tasks.
 
 use super::{
-    JOBS, Shell, admin,
+    Shell, admin,
     control::{OTHER_RELEASE, Refused},
 };
 use crate::{Command, machine::STOP_PATIENCE, setup};
@@ -70,7 +70,7 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
         return stop_with_proof(dir).await.map(drop);
     }
     let (_lock, _) = stop_process(dir, false).await?;
-    let jobs = dir.join(JOBS);
+    let jobs = sealrun_runner::run_folder_of(dir)?;
     if tasks == RunningTasks::Kill {
         let killed = on_thread(move || sealrun_runner::kill_tasks_in(&jobs)).await;
         return killed.context("cannot kill the tasks");
@@ -99,7 +99,7 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)
 /// Returns whether somebody can rebuild the worker from its mirrors.
 async fn stop_with_proof(dir: &Path) -> Result<bool> {
     let (_, last_word) = stop_process(dir, true).await?;
-    let jobs = dir.join(JOBS);
+    let jobs = sealrun_runner::run_folder_of(dir)?;
     while sealrun_runner::shims_in(&jobs)? > 0 {
         tokio::time::sleep(LOOK_EVERY).await;
     }

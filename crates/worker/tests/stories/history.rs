@@ -42,6 +42,9 @@ fn each_user_sees_their_own_jobs_and_those_shared_with_them() {
         bench.request(OWNER, "single", |it| it.readers = Some(vec!["bob".parse().unwrap()]));
     let (shared, bobs) = (bench.submit(OWNER, &shared), bench.start(1, "single"));
 
+    // Its start can still be taken back.
+    assert!(!list(&mut bench, OWNER, Filter::default()).0[0].running);
+    bench.worker.handle_running(shared, None);
     let (rows, _) = list(&mut bench, OWNER, Filter::default());
     let [open, over] = &rows[..] else { panic!("{rows:?}") };
     assert_eq!((open.job, open.running, &open.ending), (shared, true, &None));

@@ -59,7 +59,7 @@ impl Daemon {
         self.check_alive()?;
         // Paused, it can neither see them die nor start others.
         self.process().map(Process::pause).transpose()?;
-        sealrun_runner::kill_tasks_in(&self.dir.join("jobs"))?;
+        sealrun_runner::kill_tasks_in(&sealrun_runner::run_folder_of(&self.dir)?)?;
         self.kill_process().await
     }
 
@@ -96,6 +96,10 @@ impl Daemon {
     /// Kills it and empties its disk.
     pub async fn wipe(&mut self) -> Result<()> {
         self.kill().await?;
+        let run_folder = sealrun_runner::run_folder_of(&self.dir)?;
+        if run_folder.exists() {
+            super::remove(&run_folder).await?;
+        }
         super::remove(&self.dir).await
     }
 

@@ -43,7 +43,7 @@ def sandbox(rig: Rig) -> None:
     owner, user, gate = rig.person(OWNER), rig.person(), rig.gate()
     user.submit("neighbour", f"gate={gate.param}", "input=" + str(plain), task="with-input")
     rig.await_start("neighbour")
-    (neighbour,) = (worker.folder / "jobs").rglob("plain")
+    (neighbour,) = worker.folder.with_suffix(".jobs").rglob("plain")
     (rig.folder / "link").symlink_to(worker.folder / "identity")
 
     def read(path: Path) -> int:

@@ -93,7 +93,8 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         }
         Command::Check(at) => {
             let tasks = sealrun_worker::check(&at.dir)?.tasks;
-            tasks.missing_programs().iter().for_each(|why| output::note(format!("warning: {why}")));
+            let warnings = [tasks.missing_programs(), tasks.missing_daemons()].concat();
+            warnings.iter().for_each(|why| output::note(format!("warning: {why}")));
             // Only a running worker knows its queue.
             if let Ok(Value::String(warning)) = ask(&at.dir, Admin::Misfits).await {
                 output::note(format!("warning: a reload needs --force: {warning}"));

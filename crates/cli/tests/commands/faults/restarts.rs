@@ -13,7 +13,7 @@ impl Lab {
     }
 
     fn await_shims(&self) {
-        let shims = || sealrun_runner::shims_in(&self.path("lab/jobs")).unwrap();
+        let shims = || sealrun_runner::shims_in(&self.path("lab.jobs")).unwrap();
         eventually("the shims leave", || shims() == 0);
     }
 
@@ -47,7 +47,7 @@ fn jobs_outlive_a_kill_a_sigterm_and_a_stop() {
     lab.await_shims();
     lab.start_worker();
     lab.has_succeeded_once("b");
-    let handovers = || fs::read_dir(lab.path("lab/jobs/handovers")).unwrap().count();
+    let handovers = || fs::read_dir(lab.path("lab.jobs/handovers")).unwrap().count();
     eventually("the handovers go", || handovers() == 0);
 }
 
@@ -55,7 +55,7 @@ fn jobs_outlive_a_kill_a_sigterm_and_a_stop() {
 fn a_kill_between_the_exit_and_the_hash_loses_no_success() {
     let mut lab = Lab::start();
     let id = lab.run("submit lab script 'text=head -c 200000000 /dev/zero > data' --key k").line();
-    let collected = lab.path("lab/jobs/jobs").join(id).join("out");
+    let collected = lab.path("lab.jobs/jobs").join(id).join("out");
     eventually("it exits", || collected.exists());
     // The shim reports at once, and the worker records the exit.
     std::thread::sleep(std::time::Duration::from_millis(30));
@@ -174,7 +174,7 @@ fn a_task_that_a_clone_has_called_interrupted_is_killed_at_the_next_start() {
     lab.worker.signal(Signal::STOP);
     lab.copy("lab", "clone");
     lab.worker.kill();
-    fs::remove_file(lab.path("clone/jobs/names")).unwrap();
+    fs::remove_file(lab.path("clone/run-folder")).unwrap();
     let setup = format!(r#"unset SEALRUN_PARENT_PID; exec {apart} "$0" "$@""#);
     let mut clone = lab.spawn_after(&setup, "worker run --dir clone");
     lab.run("wait lab/a").exits(12);

@@ -1,7 +1,5 @@
 //! One task, from its spawn until none of its processes is left and its output is stored.
 
-mod leftovers;
-mod shutdown;
 mod store;
 
 use std::os::fd::AsFd;
@@ -11,27 +9,27 @@ use std::{fs, io};
 
 use sealrun_protocol::{Now, job::Span};
 
-use super::linger::Linger;
+use super::folder_check::{Counter, Pinned};
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
 use crate::os::{self, Reaped, Turn};
-use crate::verdict::{Status, Verdict};
-use crate::wire::Offer;
+use crate::verdict::Verdict;
+use crate::wire::{self, Offer, Report};
 use crate::{End, Finished, Output};
-use leftovers::{Detached, Orphans};
-use shutdown::Shutdown;
 
 /// For this long only a task's end wakes the shim, and its logs wait in the pipes.
 const QUIET: Duration = Duration::from_millis(10);
+/// How often a new process is looked at, until it has become the task's program.
+const EXEC_TAKES: Duration = Duration::from_millis(2);
 /// A task that runs for longer gives up its turn, so that turns do not limit how many run.
 const TURN_LASTS: Duration = Duration::from_millis(10);
 /// A job that is still running this long after its first output has its logs saved as they
 /// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
 const SAVE_AFTER: Duration = Duration::from_millis(200);
-/// How often the output and any left-over processes are measured, and a full disk is tried again.
+/// How often the output is measured, and a full disk is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// How often a shim without a worker looks for an order.
+/// How often a shim looks at its children and its job's folder, and without a worker for an order.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
@@ -49,23 +47,22 @@ pub fn watch(
     running: Running,
     turn: Option<Turn>,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, started_ms, number, tripwire, stamps } = running;
+    let Running { process, logs, workspace, began, started_ms, number, counter, out } = running;
     let mut watch = Watch {
         shim,
         offer,
         process,
         logs,
         workspace,
-        tripwire,
-        stamps,
+        counter,
+        out,
         began,
         turn: turn.map(|turn| (Instant::now() + TURN_LASTS, turn)),
-        verdict: Verdict::default(),
-        orphans: None,
-        detached: Detached::default(),
-        shutdown: Shutdown::default(),
+        verdict: Verdict::new(offer.launch.end_rules.clone()),
+        awaited: None,
+        // Most jobs of a sweep are over before anybody could ask.
+        report_at: Some(began + if offer.launch.yields { QUIET } else { EXEC_TAKES }),
         cpu_time: Duration::ZERO,
-        linger: None,
         term_at: offer.launch.timeout.and_then(|it| Some((began.checked_add(it)?, End::TimedOut))),
         kill_at: None,
         listen_at: (!shim.talkative).then(|| began + QUIET),
@@ -73,7 +70,7 @@ pub fn watch(
         check_at: began + CHECK_EVERY,
         is_marked: false,
         disk_failing: false,
-        look_at: None,
+        look_at: began + LOOK_EVERY,
         order: None,
     };
     watch.until_all_are_gone();
@@ -86,19 +83,20 @@ pub fn watch(
     let (ran_for, ran) =
         (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
-    watch.handle_tripwire();
-    watch.tripwire.forget_files();
-    watch.check_paths();
-    let is_restored = watch.stamps.have_gone_back();
+    watch.announce(None);
+    watch.check_folder();
     let is_bare = watch.remove_if_bare();
     // Removing folders costs as much as making them, but storing may wait for a full disk.
     watch.turn = None;
+    if !is_bare && watch.report_at.is_some() {
+        watch.report_run();
+    }
     let is_given_up = !is_bare && !watch.store_output();
-    if is_restored || watch.is_overwritten() {
+    if watch.counter.has_gone_back() || watch.logs.are_overwritten(&watch.shim.folders) {
         watch.verdict.handle_overwritten();
     }
-    let Watch { verdict, logs, workspace, cpu_time, is_marked, tripwire, .. } = watch;
-    shim.tripwire = Some(tripwire);
+    let Watch { verdict, logs, workspace, cpu_time, is_marked, counter, .. } = watch;
+    shim.counter = Some(counter);
     let (folders, job) = (&shim.folders, offer.launch.job);
     shim.talkative = logs.total_bytes() > MEMORY_BYTES as u64;
     let output = if logs.is_on_disk() || (is_given_up && folders.job(job).join(OUT).exists()) {
@@ -125,20 +123,18 @@ struct Watch<'a> {
     process: os::Process,
     logs: Logs,
     workspace: PathBuf,
-    tripwire: os::Tripwire,
-    stamps: os::Stamps,
+    counter: Counter,
+    out: Pinned,
     began: Instant,
     /// With the time to give it up.
     turn: Option<(Instant, Turn)>,
     verdict: Verdict,
-    /// Set once the task has exited.
-    orphans: Option<Orphans>,
-    detached: Detached,
-    shutdown: Shutdown,
+    /// The programs that the job was last said to wait for.
+    awaited: Option<String>,
+    /// Set while the worker has yet to hear of that, or that the job runs.
+    report_at: Option<Instant>,
     /// Of the processes that have ended.
     cpu_time: Duration,
-    /// From the task's own exit until what it left running is stopped.
-    linger: Option<Linger>,
     /// When to stop it, and why.
     term_at: Option<(Instant, End)>,
     kill_at: Option<Instant>,
@@ -150,8 +146,7 @@ struct Watch<'a> {
     is_marked: bool,
     /// While set, the pipes are not read: the task waits, and no output is lost.
     disk_failing: bool,
-    /// Set once the worker is gone.
-    look_at: Option<Instant>,
+    look_at: Instant,
     /// Once there is one, the output is not worth waiting for a full disk.
     order: Option<Order>,
 }
@@ -164,9 +159,10 @@ impl Watch<'_> {
                 term_at,
                 self.turn.as_ref().map(|(at, _)| *at),
                 self.kill_at,
+                self.report_at,
                 self.listen_at,
                 self.save_at,
-                self.look_at,
+                Some(self.look_at),
                 Some(self.check_at),
             ];
             let next = timers.into_iter().flatten().min();
@@ -180,28 +176,23 @@ impl Watch<'_> {
 
     /// Returns whether no process is left.
     fn reap(&mut self) -> bool {
-        let was_running = self.verdict.end().is_none();
         if self.shim.children.take_signals() {
-            self.shutdown.handle_signal();
             self.verdict.handle_shutdown();
         }
         let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
+        let now = self.began.elapsed();
         for child in reaped {
             match child {
                 Reaped::Task(exit) => {
-                    if matches!(exit, Ok(Status::Code(_))) && self.shutdown.handle_exit() {
-                        self.verdict.handle_spared();
+                    self.verdict.handle_exit(exit, now);
+                    if !none_left {
+                        self.look_at_orphans();
                     }
-                    self.verdict.handle_exit(exit);
                 }
-                Reaped::Failed(pid, name, status) => {
-                    self.verdict.handle_helper_exit(&name, status, self.sent_to(pid));
-                    self.detached.unkilled.remove(&pid);
+                Reaped::Orphan(orphan, status) => {
+                    self.verdict.handle_helper_exit(orphan, status, now)
                 }
             }
-        }
-        if !none_left && was_running && self.verdict.end().is_some() {
-            self.begin_to_linger();
         }
         none_left
     }
@@ -210,23 +201,18 @@ impl Watch<'_> {
     fn wait(&mut self, timeout: Option<Duration>) -> bool {
         let (indexes, mut sources): (Vec<_>, Vec<_>) =
             self.logs.pipes().filter(|_| self.listen_at.is_none() && !self.disk_failing).unzip();
-        sources.extend(self.tripwire.events());
         let children = sources.len();
         sources.push(self.shim.children.as_fd());
-        sources.extend(self.look_at.is_none().then(|| self.shim.worker.as_fd()));
+        sources.extend((!self.shim.is_detached()).then(|| self.shim.worker.as_fd()));
         let ready = os::wait_readable(&sources, timeout);
         for (&index, _) in indexes.iter().zip(&ready).filter(|(_, ready)| **ready) {
             self.read(index);
-        }
-        if ready[indexes.len()..children].contains(&true) {
-            self.handle_tripwire();
-            self.advance_stamps();
         }
         let child_ended = ready[children];
         // A task that has already ended keeps its true outcome.
         if !child_ended && ready.get(children + 1) == Some(&true) {
             self.shim.read_order(self.offer).into_iter().for_each(|order| self.obey(order));
-            self.look_at = self.shim.is_detached().then(Instant::now);
+            self.look_at = Instant::now();
         }
         child_ended
     }
@@ -260,7 +246,6 @@ impl Watch<'_> {
         self.verdict.handle_stop(Some(order.end()));
         self.stop(order.end());
         if order == Order::Kill {
-            self.give_up_lingering(false);
             (self.term_at, self.kill_at) = (None, Some(Instant::now()));
         }
     }
@@ -273,16 +258,13 @@ impl Watch<'_> {
 
     fn handle_timers(&mut self, now: Instant) {
         self.turn.take_if(|(at, _)| *at <= now);
-        if self.look_at.is_some_and(|at| at <= now) {
-            self.look_at = Some(now + LOOK_EVERY);
-            self.shim.lock.renew();
-            // This is when a folder gets restored.
-            self.tripwire.advance();
-            self.advance_stamps();
-            self.check_paths();
-            self.mark_started();
-            let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
-            order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
+        if self.report_at.is_some_and(|at| at <= now) {
+            self.report_run();
+        }
+        if self.look_at <= now {
+            self.look();
+            // Very many processes are listed less often.
+            self.look_at = now + LOOK_EVERY.max(now.elapsed() * 4).min(CHECK_EVERY);
         }
         if let Some((at, End::TimedOut)) = &mut self.term_at
             && *at <= now
@@ -305,63 +287,77 @@ impl Watch<'_> {
             self.mark_started();
         }
         if self.check_at <= now {
-            self.check(now);
+            self.check();
             // A tree of very many files is measured less often.
             self.check_at = now + CHECK_EVERY.max(now.elapsed() * 20);
         }
     }
 
-    fn check(&mut self, now: Instant) {
+    fn look(&mut self) {
         self.shim.lock.renew();
-        self.handle_tripwire();
-        self.tripwire.advance();
-        self.advance_stamps();
+        self.counter.advance();
+        self.check_folder();
+        self.look_at_orphans();
+        self.announce(self.verdict.awaited());
+        if self.shim.is_detached() {
+            self.mark_started();
+            let order = self.shim.look_for_order(self.offer.launch.job, self.disk_failing);
+            order.filter(|_| order != self.order).into_iter().for_each(|order| self.obey(order));
+        }
+    }
+
+    fn look_at_orphans(&mut self) {
+        let orphans = self.shim.children.orphans(&self.process);
+        if self.verdict.handle_look(orphans, self.disk_failing, self.began.elapsed()) {
+            self.terminate(Instant::now(), None);
+        }
+    }
+
+    /// Tells this worker and any later one which programs the job waits for.
+    fn announce(&mut self, awaited: Option<String>) {
+        if awaited == self.awaited {
+            return;
+        }
+        let job = self.offer.launch.job;
         self.mark_started();
-        if self.shutdown.check(&self.process) {
-            self.verdict.handle_spared();
+        if self.is_marked {
+            let _ = fs::write(self.shim.folders.started(job), awaited.as_deref().unwrap_or(""));
         }
-        self.note_detached();
-        self.check_paths();
+        self.awaited = awaited;
+        self.report_run();
+    }
+
+    /// It does not block, since a worker that is frozen must not hold up the task.
+    fn report_run(&mut self) {
+        let report = Report::Running(self.offer.launch.job, self.awaited.clone());
+        let send = || wire::encode(&report).and_then(|it| self.shim.worker.try_send(&it)).is_ok();
+        let is_done = self.shim.is_detached() || self.process.has_started() && send();
+        let pause = self.began.elapsed().clamp(EXEC_TAKES, LOOK_EVERY);
+        self.report_at = (!is_done).then(|| Instant::now() + pause);
+    }
+
+    fn check(&mut self) {
+        self.mark_started();
         if self.disk_failing {
-            self.linger.iter_mut().for_each(|linger| linger.excuse(now));
             self.save();
-        }
-        if self.linger.is_some() {
-            self.observe();
         }
         let launch = &self.offer.launch;
         if launch.stops_at_limit && self.result_bytes() > launch.max_output {
             self.stop(End::OutputLimit);
-        } else if self.linger.as_ref().is_some_and(|it| it.deadline() <= now) {
-            self.terminate(now, None);
         }
     }
 
     fn terminate(&mut self, now: Instant, cause: Option<End>) {
-        self.give_up_lingering(cause.is_none());
         self.verdict.handle_stop(cause);
         self.shim.children.terminate();
-        (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.stop_grace));
+        (self.term_at, self.kill_at) = (None, Some(now + self.offer.launch.end_rules.stop_grace));
     }
 
     /// A task may ignore that its full paths fail, and that leaves no trace.
-    fn check_paths(&mut self) {
-        if self.tripwire.was_renamed() || self.shim.folders.is_moved(self.shim.setup.slot) {
-            self.verdict.handle_astray();
+    fn check_folder(&mut self) {
+        if self.out.is_replaced() {
+            self.verdict.handle_replaced();
         }
-    }
-
-    fn advance_stamps(&mut self) {
-        self.stamps.advance(&self.shim.children.open_folders());
-    }
-
-    fn handle_tripwire(&mut self) {
-        self.tripwire.handle_events(&self.workspace, self.began.elapsed());
-    }
-
-    fn is_overwritten(&mut self) -> bool {
-        self.handle_tripwire();
-        self.tripwire.is_tripped() || self.logs.are_overwritten(&self.shim.folders)
     }
 
     fn save(&mut self) {

@@ -7,7 +7,7 @@ use crate::collect::{Collection, Scratch};
 use crate::folders::{self, HOME, INPUTS, OUT, TMP};
 use crate::shim::logs::MEMORY_BYTES;
 use crate::shim::unstored::Unstored;
-use crate::{End, inputs};
+use crate::{End, inputs, os};
 
 impl Watch<'_> {
     /// Spares a job that left nothing but a little in its logs the cost of a collection.
@@ -21,13 +21,15 @@ impl Watch<'_> {
 
     /// The bytes so far that would be in the result, or fewer. Inputs and scratch files are not.
     pub(super) fn result_bytes(&self) -> u64 {
-        let (mut scratch, mut given) = (0u64, 0u64);
-        let (all, _) = self.measure(|entry| {
+        let (mut all, mut scratch, mut given) = (self.logs.total_bytes(), 0u64, 0u64);
+        let _ = os::walk(&self.workspace, |entry| {
+            all = all.saturating_add(entry.bytes());
             if entry.path.starts_with(HOME) || entry.path.starts_with(TMP) {
                 scratch = scratch.saturating_add(entry.bytes());
             } else if entry.path.starts_with(INPUTS) && self.offer.launch.has_inputs {
                 given = given.saturating_add(entry.bytes());
             }
+            Ok(())
         });
         if given > 0 {
             let list = self.shim.folders.input_list(self.offer.launch.job);

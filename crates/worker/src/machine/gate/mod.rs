@@ -38,6 +38,9 @@ impl<D: Disk> Gate<'_, D> {
             Stage::Staging => self.before_start(job),
             Stage::Starting(start) => self.before_launch(job, start),
             Stage::Launched if self.is_disk_used_up() => Some(Obstacle::DiskForOutput),
+            Stage::Launched if active.awaited.is_some() => {
+                active.awaited.clone().map(Obstacle::Leftovers)
+            }
             Stage::Exited(_) if space.are_mirrors_full() => Some(Obstacle::MirrorsForResult),
             Stage::Launched | Stage::Packing(_) | Stage::Exited(_) => active.waiting.clone(),
         }

@@ -108,6 +108,8 @@ pub enum Obstacle {
     UnpackFault(String),
     #[error("a fault to pass before its program can start: {0}")]
     StartFault(String),
+    #[error("the processes that its task left running: {0}")]
+    Leftovers(String),
     #[error("a fault to pass before its output can be stored: {0}")]
     StoreFault(String),
     #[error(

@@ -29,6 +29,10 @@ pub struct Active {
     pub upload: Option<BlobId>,
     /// The room for its result, from when it is chosen to start.
     pub promise: Promise,
+    /// A shim has seen its program begin. Until then, its start may yet be taken back.
+    pub has_begun: bool,
+    /// The programs that keep it from ending, now that its command has exited.
+    pub awaited: Option<String>,
     /// The runner has a folder for it.
     pub has_files: bool,
     /// The blob store is writing its inputs there.
@@ -85,6 +89,8 @@ impl Active {
             sources: None,
             upload,
             promise: Promise::default(),
+            has_begun: false,
+            awaited: None,
             has_files: false,
             is_unpacking: false,
             adopted: None,

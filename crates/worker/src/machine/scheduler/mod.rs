@@ -146,7 +146,7 @@ impl Scheduler {
             Stage::Queued => Progress::Queued(self.queue.jobs_ahead(&active.place)),
             Stage::Suspended => Progress::Suspended,
             Stage::Awaiting | Stage::Staging | Stage::Starting(_) => Progress::Queued(0),
-            Stage::Launched if active.waiting.is_some() => Progress::Queued(0),
+            Stage::Launched if !active.has_begun => Progress::Queued(0),
             Stage::Launched => Progress::Running,
             Stage::Packing(_) | Stage::Exited(_) => Progress::Storing,
         })

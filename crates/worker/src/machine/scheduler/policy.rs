@@ -96,6 +96,13 @@ impl Scheduler {
         self.watch_at.get_or_insert(tick + SHORT);
     }
 
+    pub fn note_running(&mut self, job: JobId, awaited: Option<String>, tick: Duration) {
+        if let Some(active) = self.jobs.get_mut(&job).filter(|it| it.is_launched()) {
+            (active.has_begun, active.awaited) = (true, awaited);
+            self.watch_at.get_or_insert(tick + SHORT);
+        }
+    }
+
     pub fn note_announced(&mut self, job: JobId) {
         self.started.entry(job).and_modify(|start| start.announced = true);
     }
@@ -170,7 +177,8 @@ impl Scheduler {
             self.watch_at = Some(tick + SHORT / 2);
             return Vec::new();
         }
-        let running = self.started.iter_mut().filter(|(job, _)| self.jobs[job].is_launched());
+        let runs = |it: &Active| it.is_launched() && it.has_begun;
+        let running = self.started.iter_mut().filter(|(job, _)| runs(&self.jobs[job]));
         running
             .filter_map(|(&job, it)| (!mem::replace(&mut it.announced, true)).then_some(job))
             .collect()

@@ -1,5 +1,6 @@
 //! The shell of a worker's runner: its production queue and adoption, over simulated shims.
 
+mod ending;
 mod host;
 mod shim;
 

@@ -1,6 +1,7 @@
 //! Shims, each the production `Slot` and `Verdict` over a scripted task. They take one step at a
 //! time, so that a worker can die, or take a launch back, between any two.
 
+use super::ending::{self, Ending, Work};
 use crate::{
     Promise,
     world::{Input, Trap, Who, World, output::Files},
@@ -9,16 +10,13 @@ use sealrun_archive as archive;
 use sealrun_protocol::JobId;
 use sealrun_runner::{
     End, Finished, Output, ShimId, SupervisorId,
-    machine::{Claims, Draft, Sent, Slot, Status, Stop, Ticket, Verdict},
+    machine::{Claims, Draft, Slot, Status, Stop, Ticket, Verdict},
 };
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
     time::Duration,
 };
-
-const SIGKILL: i32 = 9;
-const SIGTERM: i32 = 15;
 
 #[derive(Default)]
 pub struct Shims {
@@ -93,7 +91,7 @@ impl Shims {
         self.all.retain(|_, shim| shim.copy != copy);
     }
 
-    /// Each that has a task will see that its tripwire was overwritten.
+    /// Each that has a task will see that its counter has gone back.
     pub fn note_restore(&mut self, copy: usize) {
         let jobs = self.all.values_mut().filter(|it| it.copy == copy).flat_map(|it| &mut it.job);
         jobs.filter(|job| job.phase == Phase::Running)
@@ -242,12 +240,12 @@ impl World {
                 let has_run = job.phase == Phase::Running;
                 // Half of the tasks have exited by then, and left their work running.
                 if has_run && job.id.0[0] % 2 == 0 {
-                    job.verdict.handle_exit(Ok(Status::Code(0)));
+                    job.verdict.handle_exit(Ok(Status::Code(0)), Duration::ZERO);
                 }
                 job.verdict.handle_stop(job.order.take());
                 // A task may park its instrument and exit with 0.
                 let exit = has_run.then_some(Status::Code(0)).ok_or("a signal".into());
-                job.verdict.handle_exit(exit);
+                job.verdict.handle_exit(exit, Duration::ZERO);
                 let job = job.id;
                 self.checker.note_facts(job, |it| it.was_stopped = has_run);
                 self.end_task(id);
@@ -273,7 +271,8 @@ impl World {
         queue.refill();
         let Some((ticket, job)) = queue.wires.offers.pop_front() else { return false };
         let (phase, began) = (Phase::Offered, self.now);
-        let (until, order, verdict, written) = Default::default();
+        let (until, order, written) = Default::default();
+        let verdict = Verdict::new(ending::rules());
         self.shim(id).job =
             Some(Job { ticket, id: job, phase, until, order, verdict, began, written });
         true
@@ -301,7 +300,7 @@ impl World {
         // Its story is about time, and requires it to succeed whatever the dice say.
         let is_sure = self.task_name(id) == Some("marathon");
         if !is_sure && self.dice.percent(3) && !self.are_tasks_sure {
-            self.job(id).verdict.handle_exit(Err("no such program".into()));
+            self.job(id).verdict.handle_exit(Err("no such program".into()), Duration::ZERO);
             return self.end_task(id);
         }
         let time = match self.task_name(id) {
@@ -314,6 +313,9 @@ impl World {
         // A job that has its slot counts as running, and so is past any revocation.
         let process = if self.job(id).began == now { process } else { 0 };
         self.checker.note_spawn(job, process, now);
+        if self.shim(id).has_worker {
+            self.process(copy).expect("it has a worker").worker.handle_running(job, None);
+        }
         if self.run_real_task(job) {
             self.copy(copy).site.outputs.stand_in_for(job);
         }
@@ -336,28 +338,14 @@ impl World {
         }
         // A shutdown is the end of the shims too.
         let luck = if luck == 9 && self.supervisors_survive_percent == 100 { 0 } else { luck };
+        let endings = Ending::for_luck(luck);
+        let ending = endings[usize::from(job.0[1]) % endings.len()];
         let written = mem::take(&mut self.job(id).written);
         self.copy(copy).site.outputs.finish_task(job, &written);
         self.job(id).written = written;
-        let verdict = &mut self.job(id).verdict;
-        verdict.handle_exit(Ok(Status::Code(if luck == 2 { 3 } else { 0 })));
-        let (status, sent, was_stopped) = match luck {
-            3 => (Status::Code(1), Sent::Polite, false),
-            4 => (Status::Signal(SIGKILL), Sent::Polite, false),
-            5 => (Status::Signal(SIGKILL), Sent::Any, true),
-            6 => (Status::Code(128 + SIGTERM), Sent::Polite, true),
-            7 => (Status::Signal(SIGTERM), Sent::None, false),
-            _ => (Status::Code(0), Sent::None, true),
-        };
-        verdict.handle_helper_exit("helper", status, sent);
-        // What it left is cut short after its exit.
-        match luck {
-            8 => verdict.handle_stop(Some(End::TimedOut)),
-            9 => verdict.handle_shutdown(),
-            _ => {}
-        }
+        let work = ending.play(&mut self.job(id).verdict);
         self.checker.note_facts(job, |it| {
-            (it.has_failed_writer, it.was_stopped) = (!was_stopped, matches!(luck, 8 | 9));
+            (it.has_failed_writer, it.was_stopped) = (work == Work::Failed, work == Work::Cut);
         });
         self.end_task(id);
         true

@@ -1,17 +1,28 @@
-//! How a job ended, judged from what its shim did and saw.
+//! How a job ended, judged from exit statuses, programs' names and its task's settings.
+//!
+//! It never asks what a process seems to be doing: an idle one may be waiting to write a result.
 
-use libc::{SIGHUP, SIGINT, SIGKILL, SIGPIPE, SIGQUIT, SIGTERM};
+mod orphans;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use libc::{SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM};
 
 use crate::{End, Remarks};
+use orphans::Orphans;
+pub use orphans::{EndRules, Orphan, SSH_MASTER};
 
 /// How scripts stop their helpers. SIGPIPE then reaches those that fed one.
 const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
 /// A shell exits with this plus the signal that ended its command.
 const SIGNAL_BASE: i32 = 128;
-const MAX_NAMED_HELPERS: usize = 4;
+const MAX_NAMED_PROGRAMS: usize = 8;
 const SHUT_DOWN: &str = "it was sent SIGTERM from outside, as at a shutdown";
-const ASTRAY: &str = "the worker's folder was moved while it ran, so some of its files may be missing, or under the old name";
+const REPLACED: &str =
+    "SEALRUN_OUT was deleted, moved or replaced while it ran, so some of its files may be missing";
 
+/// All times count from the job's start.
 #[derive(Default)]
 pub struct Verdict {
     /// The first cause wins: a task that exits because it was cancelled is cancelled.
@@ -19,21 +30,12 @@ pub struct Verdict {
     remarks: Remarks,
     /// The shim has begun to stop its processes, so their failures say nothing.
     is_stopping: bool,
-    failed_helpers: Vec<String>,
+    orphans: Orphans,
+    /// How each of these programs ended.
+    failed_helpers: BTreeMap<String, String>,
     /// Something outside the job may have told its processes to end.
     is_shut_down: bool,
-    is_astray: bool,
-}
-
-/// Which signals the job itself may have sent to a helper.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Sent {
-    Any,
-    /// Whatever left it is there or only just gone, and is not known to have sent it SIGKILL.
-    Polite,
-    /// It was writing a result on its own, so only its reader may have left.
-    OnlyPipe,
-    None,
+    is_replaced: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +45,10 @@ pub enum Status {
 }
 
 impl Verdict {
+    pub fn new(rules: EndRules) -> Self {
+        Self { orphans: Orphans::new(rules), ..Self::default() }
+    }
+
     pub fn end(&self) -> Option<&End> {
         self.end.as_ref()
     }
@@ -51,11 +57,24 @@ impl Verdict {
         &mut self.remarks
     }
 
-    /// The shim is about to signal the task's processes, for a cause or because they linger.
+    /// The programs that keep the job from ending, now that its command has exited.
+    pub fn awaited(&self) -> Option<String> {
+        let names = self.undeclared();
+        (!names.is_empty() && !self.is_stopping).then(|| list(&names))
+    }
+
+    /// These are the shim's children, but for the command. Returns whether to stop them now.
+    pub fn handle_look(&mut self, found: Vec<Orphan>, is_held: bool, now: Duration) -> bool {
+        self.orphans.handle_look(found, is_held, now);
+        !self.is_stopping && self.orphans.are_due_to_stop()
+    }
+
+    /// The shim is about to signal the task's processes, for a cause or because a look said so.
     pub fn handle_stop(&mut self, cause: Option<End>) {
         if std::mem::replace(&mut self.is_stopping, true) {
             return;
         }
+        self.name_the_stopped();
         // An exit with 0 was not the end of its work, since some of that still runs.
         match (&self.end, cause) {
             (Some(End::Exited(0)), Some(End::TimedOut)) => {
@@ -75,18 +94,14 @@ impl Verdict {
         self.is_shut_down |= !self.is_stopping;
     }
 
-    /// The task is known not to have been sent that signal.
-    pub fn handle_spared(&mut self) {
-        self.is_shut_down = false;
-    }
-
-    /// The paths that the task was given lead to other folders than its own, or it may have tried them in vain.
-    pub fn handle_astray(&mut self) {
-        self.is_astray = true;
+    /// The path that the task was given no longer leads to the folder that its shim made.
+    pub fn handle_replaced(&mut self) {
+        self.is_replaced = true;
     }
 
     /// The task's own process has ended. An error says why it never became the task's program.
-    pub fn handle_exit(&mut self, exit: Result<Status, String>) {
+    pub fn handle_exit(&mut self, exit: Result<Status, String>, now: Duration) {
+        self.orphans.handle_command_exit(now);
         self.end = Some(match (self.end.take(), exit) {
             (Some(End::Cancelled { .. }), exit) => End::Cancelled { started: exit.is_ok() },
             (_, Err(why)) => End::NotStarted(why),
@@ -97,27 +112,28 @@ impl Verdict {
     }
 
     /// A process has ended that nothing in the task waited for, so only the shim sees how.
-    pub fn handle_helper_exit(&mut self, name: &str, status: Status, sent: Sent) {
-        let is_stop = |signal| match signal {
-            SIGKILL => sent == Sent::Any,
-            _ if sent == Sent::OnlyPipe => signal == SIGPIPE,
-            _ => STOP_SIGNALS.contains(&signal) && sent != Sent::None,
-        };
+    pub fn handle_helper_exit(&mut self, orphan: Orphan, status: Status, now: Duration) {
+        let Orphan { pid, name } = orphan;
+        let is_own_stop = self.orphans.handle_end(pid, now);
+        if self.is_stopping || self.orphans.is_daemon(&name) {
+            return;
+        }
+        let is_stop = |signal| is_own_stop && STOP_SIGNALS.contains(&signal);
         let how = match status {
             Status::Code(code) if code == 0 || is_stop(code - SIGNAL_BASE) => return,
             Status::Signal(signal) if is_stop(signal) => return,
             Status::Code(code) => format!("{name} exited with {code}"),
             Status::Signal(signal) => format!("{name} was killed by signal {signal}"),
         };
-        if !self.is_stopping && self.failed_helpers.len() < MAX_NAMED_HELPERS {
-            self.failed_helpers.push(how);
+        if self.failed_helpers.len() < MAX_NAMED_PROGRAMS {
+            self.failed_helpers.insert(name, how);
         }
     }
 
     /// Something other than the job has written to its files, as the restore of a backup does.
     pub fn handle_overwritten(&mut self) {
         self.remarks.unvouched = true;
-        self.remarks.note("the worker's folder was restored or overwritten while it ran".into());
+        self.remarks.note("its folder was restored or overwritten while it ran".into());
     }
 
     /// The job was given up before its output could be stored.
@@ -129,7 +145,7 @@ impl Verdict {
         let end = self.end.unwrap_or(End::Lost);
         self.remarks.may_start_later = matches!(end, End::NotStarted(_));
         if matches!(end, End::Exited(_) | End::Signalled(_)) {
-            let doubts = [(self.is_shut_down, SHUT_DOWN), (self.is_astray, ASTRAY)];
+            let doubts = [(self.is_shut_down, SHUT_DOWN), (self.is_replaced, REPLACED)];
             for (_, why) in doubts.into_iter().filter(|(holds, _)| *holds) {
                 self.remarks.unvouched = true;
                 self.remarks.note(why.into());
@@ -137,12 +153,41 @@ impl Verdict {
         }
         self.remarks.unvouched &= end.may_have_run();
         if end == End::Exited(0) && !self.failed_helpers.is_empty() {
-            let helpers = self.failed_helpers.join(", ");
+            let (ends, advice) =
+                (list(self.failed_helpers.values()), advice(self.failed_helpers.keys()));
             self.remarks.fail(format!(
-                "in the background, {helpers}, so its result may not be whole; if that is \
-                 harmless, make the task wait for it"
+                "in the background, {ends}, so its result may not be whole; {advice}"
             ));
         }
         (end, self.remarks)
     }
+
+    fn undeclared(&self) -> BTreeSet<String> {
+        self.orphans.left().filter(|name| !self.orphans.is_daemon(name)).cloned().collect()
+    }
+
+    fn name_the_stopped(&mut self) {
+        let (names, undeclared) = (list(self.orphans.left()), self.undeclared());
+        let note = format!("it left processes running, which were stopped: {names}");
+        if !undeclared.is_empty() {
+            self.remarks.fail(format!(
+                "{note}; they may have been still writing its result, and `linger` says how long \
+                 they get; {}",
+                advice(&undeclared)
+            ));
+        } else if !names.is_empty() {
+            self.remarks.note(note);
+        }
+    }
+}
+
+/// A process chooses its own name, which may hold anything.
+fn list<'a>(texts: impl IntoIterator<Item = &'a String>) -> String {
+    let texts = texts.into_iter().take(MAX_NAMED_PROGRAMS);
+    Vec::from_iter(texts.map(|text| text.escape_debug().to_string())).join(", ")
+}
+
+fn advice<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    let names = Vec::from_iter(names.into_iter().take(MAX_NAMED_PROGRAMS));
+    format!("if that is harmless, give the task `daemons = {names:?}`")
 }

@@ -1,0 +1,159 @@
+//! Where a worker's runner works: in the *run folder* `NAME.jobs`, beside the worker's folder `NAME`.
+//!
+//! A backup, restore or move of the worker's folder then cannot reach a running job. Each of the two
+//! names the other, so a worker that was moved or copied finds the output that it still owes.
+
+use std::ffi::OsStr;
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use sealrun_protocol::Address;
+use sealrun_storage::replace_file;
+
+use crate::folders::{self, Folders, if_present};
+use crate::import::{self, Mode};
+use crate::{os, shims_in};
+
+/// In the worker's folder: its run folder's path, from there.
+const POINTER: &str = "run-folder";
+/// In a run folder: its worker's address, a line break, and the path of that worker's folder.
+pub const MARKER: &str = "run-folder-of";
+/// The run folder up to release 0.4.0, and wherever none can be made beside the worker's.
+const INSIDE: &str = "jobs";
+
+/// The run folder that the worker in `dir` last used. A copy that has never run has none of its own.
+pub fn run_folder_of(dir: &Path) -> io::Result<PathBuf> {
+    let last = named_by(dir)?;
+    Ok(if serves_another(&last, dir)? { dir.join(INSIDE) } else { last })
+}
+
+/// Chooses the run folder for a worker that is starting in `dir`, and brings into it what the last
+/// one holds. After an error nothing is lost, and another call carries on.
+pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
+    let dir = &dir.canonicalize()?;
+    let (last, inside) = (named_by(dir)?, dir.join(INSIDE));
+    let explain = |error: io::Error| {
+        io::Error::other(format!(
+            "cannot take over {}, which may hold jobs' output: {error}. Give it to this account, \
+             with room to copy it, or delete {} to go without it",
+            last.display(),
+            dir.join(POINTER).display()
+        ))
+    };
+    let exists = match last == inside {
+        true => last.try_exists()?,
+        false => marker(&last).map_err(explain)?.is_some_and(|it| it.0 == worker.to_string()),
+    };
+    let mode = if serves_another(&last, dir)? { Mode::Copy } else { Mode::Move };
+    let chosen = if exists && mode == Mode::Move && shims_in(&last)? > 0 {
+        // Running tasks keep the paths that they were given.
+        last.clone()
+    } else {
+        make_beside(dir, worker).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot use {}.jobs", dir.display());
+            inside.clone()
+        })
+    };
+    if chosen == inside {
+        tracing::warn!(
+            "jobs run inside the worker's folder until its next start, so restoring or moving that folder would interrupt them"
+        );
+    } else {
+        write_marker(&chosen, dir, worker)?;
+    }
+    if chosen != last {
+        if exists {
+            import::import(&last, &chosen, mode).map_err(explain)?;
+        }
+        let path = chosen.strip_prefix(dir).unwrap_or(&chosen);
+        replace_file(&dir.join(POINTER), path.as_os_str().as_bytes())?;
+    }
+    Ok(chosen)
+}
+
+/// Likewise for a worker that is being rebuilt. Its folder is often moved or given to another account
+/// next, so nothing new is made beside it.
+pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
+    let beside = name_beside(&dir.canonicalize()?, worker).and_then(|it| marker(&it));
+    match beside {
+        Ok(Some(_)) => prepare_run_folder(dir, worker),
+        _ => Ok(dir.join(INSIDE)),
+    }
+}
+
+fn name_beside(dir: &Path, worker: Address) -> io::Result<PathBuf> {
+    let mut path = dir.with_added_extension(INSIDE);
+    for number in 2.. {
+        if is_available(&path, dir, worker)? {
+            break;
+        }
+        path = dir.with_added_extension(format!("{INSIDE}{number}"));
+    }
+    Ok(path)
+}
+
+/// It must be on the worker's own disk. The worker promises room there, and what lies beside a
+/// container's volume goes with the container.
+fn make_beside(dir: &Path, worker: Address) -> io::Result<PathBuf> {
+    let path = name_beside(dir, worker)?;
+    let is_on_same_disk = match if_present(path.metadata())? {
+        Some(found) => found.dev() == dir.metadata()?.dev(),
+        None => !os::is_mount_point(dir)?,
+    };
+    if !is_on_same_disk {
+        return Err(io::Error::other("it would not be on the worker's own disk"));
+    }
+    sealrun_storage::create_private_dir(&path)?;
+    fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+    write_marker(&path, dir, worker)?;
+    Folders::create(&path).map(|_| path)
+}
+
+fn is_available(path: &Path, dir: &Path, worker: Address) -> io::Result<bool> {
+    let Some(found) = if_present(path.symlink_metadata())? else { return Ok(true) };
+    // In a folder such as /tmp, any account can take a name.
+    if !found.is_dir() || ![os::account(), dir.metadata()?.uid()].contains(&found.uid()) {
+        return Ok(false);
+    }
+    Ok(match marker(path)? {
+        Some((address, _)) => address == worker.to_string() && !serves_another(path, dir)?,
+        None => folders::names_in(path)?.is_empty(),
+    })
+}
+
+/// Whether another worker's folder than `dir` still has this run folder, as the original of a copy does.
+fn serves_another(run_folder: &Path, dir: &Path) -> io::Result<bool> {
+    let Some((_, other)) = marker(run_folder)? else { return Ok(false) };
+    let Some(other) = if_present(other.canonicalize())? else { return Ok(false) };
+    Ok(other != dir.canonicalize()? && named_by(&other)? == run_folder)
+}
+
+fn named_by(dir: &Path) -> io::Result<PathBuf> {
+    let path = read(&dir.join(POINTER))?.filter(|it| !it.is_empty());
+    Ok(dir.join(OsStr::from_bytes(path.as_deref().unwrap_or(INSIDE.as_bytes()))))
+}
+
+fn marker(run_folder: &Path) -> io::Result<Option<(String, PathBuf)>> {
+    let bytes = read(&run_folder.join(MARKER))?.unwrap_or_default();
+    let mut lines = bytes.splitn(2, |&byte| byte == b'\n').map(OsStr::from_bytes);
+    Ok(lines.next().zip(lines.next()).map(|(who, dir)| (who.to_string_lossy().into(), dir.into())))
+}
+
+/// A worker must start on a full disk, so a marker that is right is left alone.
+fn write_marker(run_folder: &Path, dir: &Path, worker: Address) -> io::Result<()> {
+    if marker(run_folder)? == Some((worker.to_string(), dir.into())) {
+        return Ok(());
+    }
+    let bytes = [format!("{worker}\n").as_bytes(), dir.as_os_str().as_bytes()].concat();
+    replace_file(&run_folder.join(MARKER), &bytes)
+}
+
+fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(None),
+        read => if_present(read),
+    }
+}

@@ -1,0 +1,45 @@
+# The run folder
+
+**Problem.** Up to 0.4.0 jobs ran inside the worker's folder, which is the one that people back up, restore and move. A shim could at best
+notice the damage. It did so with inotify, folders that it dated 1981, and the times of the 128 newest files. Four ordinary restores
+still lost output, a plain `cp` went unseen, and backups that only read interrupted runs.
+
+**Decision.** The runner's whole folder lies beside the worker's, as `NAME.jobs`. The guesses are gone. One check stays: `SEALRUN_OUT` is the
+folder that the shim holds open, and a file that the shim lengthens has not gone back.
+
+## Where
+
+Only the first of the rejected options was built.
+
+| Option | Why not |
+|---|---|
+| A link from the worker's folder to anywhere | A prototype did this. A restore follows the link into the live folder. |
+| `/tmp`, `/var/tmp` or `/run` | The system cleans them, and owed output lies there. |
+| The account's state folder | It may be on another disk than the one on which the worker promises room. |
+| One folder for all the workers in a parent | Workers of different accounts would have to share it. |
+| A name with the worker's address in it | A socket in `TMPDIR` may have a path of 107 bytes. `NAME.jobs` is as long as `NAME/jobs`. |
+| A setting | Settings are journalled, and come back on other machines. An empty `NAME.jobs` that the administrator makes does the same. |
+
+Where the worker's folder is a mount point or its parent is closed, jobs stay inside, with a warning. Beside a container's only volume, owed output would go
+with the container, which is worse. Refusing to start would stop every such worker at its upgrade. There a restore of the whole folder still
+interrupts a job. One of single files goes unseen, although 0.4.0 saw it if it kept their times.
+
+## Following the worker
+
+The worker's folder names its run folder, and the run folder names the worker's address and path. That tells three cases apart at a start.
+
+- **The same path**, as after any restore, or a recovery into it. The run folder is used as it is.
+- **A move**, or an upgrade. While a shim works in the former folder it stays in use, since tasks keep their paths. Otherwise its contents are renamed across.
+- **A copy**, whose original still names the former folder. The contents are copied, as `cp -a` would have done before, and adoption fetches the rest.
+
+Always switching at once would protect new jobs sooner after an upgrade. But every salvage would have to search several folders.
+
+## Wrong guesses
+
+- We took two folders on one file system to allow a rename. systemd mounts each by itself, so output that is set aside stays in the run folder there.
+- We made the run folder during `worker recover` too. The manual then says to give the worker's folder to its account, which could not
+  open the other. A script that changes a worker's account showed it. A recovery now makes none.
+
+## What it costs
+
+A task that removes or replaces `SEALRUN_OUT` itself is `interrupted`. It cannot be told from a cleaner's deletion that the task's `mkdir -p` then covers up.
