@@ -17,13 +17,14 @@ pub mod recipients;
 pub mod shared;
 mod version;
 
-pub use version::{Older, VERSION, Version};
+pub use version::{OLDEST, Older, RELEASE, Release, VERSION, Version};
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 use sealrun_protocol::{
     Address, Identity, KeyProof, Label, PublicKeys, Signature,
     codec::DecodeError,
+    compat::Unread,
     limits::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES},
     route::{Cargo, Datagram, Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
@@ -126,6 +127,12 @@ pub enum Frame {
     InLine(#[n(0)] Cargo),
     #[n(20)]
     Rush(#[n(0)] bool),
+    /// Answers a frame that could not be read.
+    #[n(30)]
+    Unsupported(#[n(0)] Unread),
+    /// Stands for a frame of a later release.
+    #[n(31)]
+    Unknown(#[n(0)] Unread),
 }
 
 /// What a node says of itself.
@@ -163,6 +170,8 @@ pub struct Login {
     pub version: Version,
     #[n(8)]
     pub other_tokens: Option<Vec<String>>,
+    #[n(9)]
+    pub release: Option<Release>,
 }
 
 impl Frame {
@@ -181,7 +190,10 @@ impl Frame {
     }
 
     pub fn decode(message: &Bytes) -> Result<Self, DecodeError> {
-        let (mut frame, rest) = unpack(message)?;
+        let (mut frame, rest) = match unpack(message) {
+            Ok(parts) => parts,
+            Err(error) => return Self::if_unknown(message, error),
+        };
         match &mut frame {
             Self::Send { data, .. } | Self::Deliver { data, .. } => *data = rest,
             _ if rest.is_empty() => {}
@@ -197,6 +209,19 @@ impl Frame {
         Ok(frame)
     }
 
+    /// Tells a message of a later release from a damaged one, given why it could not be decoded.
+    pub fn if_unknown(message: &Bytes, error: DecodeError) -> Result<Self, DecodeError> {
+        /// Skips every element.
+        #[derive(Decode)]
+        struct AnyHead {}
+
+        if error != DecodeError::Unknown {
+            return Err(error);
+        }
+        let (AnyHead {}, _) = unpack(message)?;
+        Ok(Self::Unknown(Unread::of(message)))
+    }
+
     /// About the encoded size.
     pub fn size_hint(&self) -> usize {
         64 + match self {
@@ -207,6 +232,7 @@ impl Frame {
             Self::Publish(keys) | Self::Keys(keys) => keys.sealing.len(),
             Self::Mirrors(mirrors) => mirrors.len() * 1400,
             Self::Forgotten(nodes) => nodes.iter().map(String::len).sum(),
+            Self::Unsupported(unread) | Self::Unknown(unread) => unread.bytes().len(),
             _ => 0,
         }
     }
@@ -262,6 +288,7 @@ impl Login {
             token: tokens.first().cloned(),
             version: VERSION,
             other_tokens: (tokens.len() > 1).then(|| tokens[1..].into()),
+            release: Some(RELEASE),
         }
     }
 

@@ -168,6 +168,9 @@ impl Line {
                     self.round_trip = (self.round_trip + (now.tick - sent)) / 2;
                 }
             }
+            (Frame::Unknown(unread), Phase::Open) => {
+                self.frame.get_or_insert(Frame::Unsupported(unread));
+            }
             (Frame::Doubt(node), _) => self.doubt = Some(node),
             (Frame::TokenExpires(wall_ms), _) => self.token_expiry = Some(wall_ms),
             (frame, _) => {

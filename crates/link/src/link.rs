@@ -2,8 +2,8 @@
 
 use crate::{LinkConfig, driver::Driver, frame, line::Credentials, partner::Partner, pipe::Pipe};
 use sealrun_protocol::{
-    Identity,
-    route::{Lane, LinkCommand, LinkEvent},
+    Envelope, Identity,
+    route::{Datagram, Lane, LinkCommand, LinkEvent},
 };
 use std::{
     future::poll_fn,
@@ -193,7 +193,16 @@ impl FarEnd {
         self.0.events.poll_room(cx, EVENT_BYTES)
     }
 
+    /// A datagram of an unknown kind is answered here, for every party alike.
     pub fn emit(&self, event: LinkEvent) {
+        if let LinkEvent::Delivery(delivery) = &event
+            && let Some(answer) = Envelope::answer_if_unknown(&delivery.head)
+        {
+            let head = answer.encode();
+            let (bytes, answer) = (head.len(), Datagram::new(delivery.from, head));
+            self.0.commands.push(LinkCommand::Send(answer), bytes, PATIENT_COMMAND_BYTES / 2);
+            return;
+        }
         let bytes = match &event {
             LinkEvent::Delivery(delivery) => delivery.head.len() + delivery.data.len(),
             LinkEvent::Keys(keys) => keys.sealing.len(),

@@ -51,6 +51,7 @@ fn login() -> impl Strategy<Value = Frame> {
         let key = KeyProof { signing: nonce, sealing_hash: Hash::of(&nonce) };
         let signature = Signature(signature);
         Frame::Login(Box::new(Login {
+            release: Some(frame::RELEASE),
             attempt,
             nonce,
             key,
@@ -196,8 +197,11 @@ fn the_examples_in_the_manual_are_what_the_code_makes() {
     let frames = [
         Frame::Challenge { nonce: [2; 32], draining: false, version, status },
         Frame::Login(
-            Login { version, ..Login::sign(&identity, [2; 32], 7, Lane::Control, None, &[]) }
-                .into(),
+            Login {
+                release: Some(frame::Release([0, 5, 0])),
+                ..Login::sign(&identity, [2; 32], 7, Lane::Control, None, &[])
+            }
+            .into(),
         ),
         Frame::Welcome { attempt: 7 },
         Frame::Ping { id: 1 },
@@ -209,4 +213,14 @@ fn the_examples_in_the_manual_are_what_the_code_makes() {
     let examples = frames.iter().map(|frame| hex::encode(frame.encode()));
     let missing: Vec<_> = examples.filter(|example| !manual.contains(example)).collect();
     assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn a_frame_of_a_later_release_is_told_from_a_damaged_one() {
+    let mut message = Vec::new();
+    frame::pack(&(29, "new", [1, 2]), b"data", &mut message);
+    let frame = Frame::decode(&message.clone().into());
+    assert!(matches!(frame, Ok(Frame::Unknown(unread)) if unread.bytes() == message));
+    message[5] ^= 1;
+    assert!(Frame::decode(&message.into()).is_err());
 }

@@ -2,7 +2,7 @@
 
 use sealrun_link::{
     Lane, LinkEvent, RelayUrl, UrlError,
-    frame::{Frame, Status, VERSION, Version},
+    frame::{Frame, OLDEST, Status, VERSION, Version},
     line::{Credentials, Line, LineError},
     redial::Redial,
 };
@@ -162,16 +162,15 @@ fn an_idle_link_gives_up_on_a_silent_node_within_a_minute() {
 }
 
 #[test]
-fn a_node_of_another_version_gets_no_login_and_the_user_learns_who_must_upgrade() {
-    for (version, words) in [
-        (VERSION.0 + 1, "this program is too old for the relay: upgrade"),
-        (VERSION.0 - 1, "the relay is too old for this program: ask its host to upgrade"),
-    ] {
+fn a_later_node_gets_a_login_and_one_that_is_too_old_does_not() {
+    let answer = |version| {
         let (mut line, version) = (challenged(None), Version(version));
         let challenge = Frame::Challenge { nonce: [2; 32], draining: false, version, status: None };
-        assert!(line.handle_frame(challenge, at(1)).unwrap_err().to_string().starts_with(words));
-        assert_eq!(line.poll_frame(), None);
-    }
+        (line.handle_frame(challenge, at(1)), line.poll_frame())
+    };
+    assert!(matches!(answer(VERSION.0 + 1), (Ok(()), Some(Frame::Login(_)))));
+    let words = "the relay is too old for this program: ask its host to upgrade";
+    assert!(matches!(answer(OLDEST.0 - 1), (Err(why), None) if why.to_string().starts_with(words)));
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl<D: Disk> Call<'_, D> {
     ) -> Result<Option<(Answer, Vec<u8>)>, Error> {
         let answer = match call {
             ToMirror::Probe => Answer::Done,
+            ToMirror::Unknown => Answer::Unsupported,
             ToMirror::Read(from, held_from) => {
                 return Ok(Some((Answer::Done, self.read(from, held_from)?)));
             }

@@ -120,7 +120,7 @@ impl<R> Checks<R> {
         {
             check.policy = policy;
         }
-        check.words.insert(from.address(), *word);
+        check.words.insert(from.address(), **word);
         self.advance(check);
     }
 

@@ -14,6 +14,8 @@ pub const REQUEST_VERSION: u8 = 5;
 pub enum DecodeError {
     #[error("format version {0} is not supported by this program")]
     Version(u8),
+    #[error("the data is of a kind that only a newer sealrun can read")]
+    Unknown,
     #[error("malformed data: {0}")]
     Malformed(String),
 }
@@ -63,7 +65,7 @@ pub fn versioned(bytes: &[u8]) -> Result<&[u8], DecodeError> {
 
 impl From<minicbor::decode::Error> for DecodeError {
     fn from(error: minicbor::decode::Error) -> Self {
-        Self::Malformed(error.to_string())
+        if error.is_unknown_variant() { Self::Unknown } else { Self::Malformed(error.to_string()) }
     }
 }
 

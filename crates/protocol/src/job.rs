@@ -3,12 +3,12 @@
 pub use crate::action::Action;
 
 use crate::{
-    Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec,
+    Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec, compat,
     limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     signed::{Signed, Verifier, VerifyError},
     source::Source,
 };
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode, decode};
 use std::{collections::BTreeMap, ops::Deref};
 
 /// Values are text. The task's definition gives them their types.
@@ -111,7 +111,7 @@ pub struct Statement {
     /// Worker time.
     #[n(1)]
     pub time_ms: u64,
-    #[n(2)]
+    #[cbor(n(2), decode_with = "Verdict::or_unknown")]
     pub verdict: Verdict,
 }
 
@@ -125,7 +125,7 @@ pub enum Verdict {
     Ended(#[n(0)] Outcome),
     /// It never started and never will.
     #[n(2)]
-    Refused(#[n(0)] Reason, #[n(1)] String),
+    Refused(#[cbor(n(0), decode_with = "compat::or_default")] Reason, #[n(1)] String),
     /// It will not start now, but may have run.
     #[n(3)]
     Unknown(#[n(0)] String),
@@ -158,7 +158,8 @@ pub struct Outcome {
     /// Why it ended as it did, for people. Often empty.
     #[n(3)]
     pub note: String,
-    #[n(4)]
+    /// Output in an unknown form must not pass for none.
+    #[cbor(n(4), decode_with = "compat::strictly")]
     pub output: Option<Payload>,
     /// The digest of the task's definition that it was started under.
     #[n(5)]
@@ -169,7 +170,7 @@ pub struct Outcome {
     #[n(7)]
     pub excerpt: Option<Box<Excerpt>>,
     /// Why the worker keeps output that this does not hold, for its owner.
-    #[n(8)]
+    #[cbor(n(8), decode_with = "compat::strictly")]
     pub kept: Option<Kept>,
     /// The most bytes of logs and files that this may hold, if the task left more.
     #[n(9)]
@@ -271,7 +272,7 @@ pub enum State {
     Interrupted,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, serde::Serialize)]
 #[cbor(index_only)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
@@ -290,6 +291,21 @@ pub enum Reason {
     /// A person could mistake the key for another, or see [`KeyStatus::SpentElsewhere`].
     #[n(6)]
     BadKey,
+    /// The request has a field that the worker does not know.
+    #[n(7)]
+    Unsupported,
+    /// One that a later release has added.
+    #[n(63)]
+    #[default]
+    Other,
+}
+
+impl Verdict {
+    /// A verdict that cannot be read rules nothing out.
+    fn or_unknown<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        let why = "the worker's answer needs a newer sealrun: upgrade it on this machine";
+        Ok(compat::known(decoder)?.unwrap_or_else(|| Self::Unknown(why.into())))
+    }
 }
 
 impl Outcome {
@@ -358,6 +374,12 @@ impl Request {
         }
     }
 
+    /// Whether this holds all of the body from which it was decoded. Any field may restrict the
+    /// job, so nothing else may be obeyed.
+    pub fn is_all_of(&self, signed: &Signed) -> bool {
+        codec::versioned(&signed.body).is_ok_and(|cbor| compat::is_understood(cbor, self))
+    }
+
     /// `None` for a cancel by key.
     pub fn task(&self) -> Option<&str> {
         self.action.task()
@@ -398,6 +420,11 @@ impl Request {
 impl VerifiedRequest {
     pub fn job(&self) -> JobId {
         self.job
+    }
+
+    /// See [`Request::is_all_of`].
+    pub fn is_understood(&self) -> bool {
+        self.request.is_all_of(&self.signed)
     }
 
     pub fn into_parts(self) -> (Signed, Request) {

@@ -12,9 +12,14 @@
 
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng,
-    Signature, codec, keys::KeyError, mailbox::MailboxKey, policy::Version, signed::Signed,
+    Signature, codec,
+    compat::{self, List, Unread, Verbatim},
+    keys::KeyError,
+    mailbox::MailboxKey,
+    policy::Version,
+    signed::Signed,
 };
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode, decode};
 
 /// In one call of a worker, or its answer.
 pub const MAX_ITEMS: usize = 256;
@@ -29,7 +34,7 @@ const TRAY_PREFIX: [u8; 8] = [0; 8];
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Item {
     #[n(0)]
-    pub cover: Cover,
+    pub cover: Verbatim<Cover>,
     #[n(1)]
     pub user: KeyProof,
     /// A [`Letter`], sealed to the worker.
@@ -70,7 +75,7 @@ pub struct Letter {
     /// The worker may be off again by the time that the user asks for the outcome.
     #[n(1)]
     pub mailbox: MailboxKey,
-    #[n(2)]
+    #[cbor(n(2), decode_with = "Wish::understood")]
     pub wishes: Vec<Wish>,
 }
 
@@ -109,7 +114,7 @@ pub struct Word {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct SignedWord {
     #[n(0)]
-    pub word: Word,
+    pub word: Verbatim<Word>,
     /// Inputs are sent in a session with these.
     #[n(1)]
     pub mirror: PublicKeys,
@@ -186,7 +191,8 @@ impl Item {
         let mailbox = MailboxKey::new(user, cover.worker);
         let letter = Letter { user: user.address(), mailbox, wishes };
         let sealed = worker.seal(PURPOSE, &codec::encode(&letter), rng)?;
-        let item = Self { cover, user: user.proof(), sealed, signature: Signature([0; 64]) };
+        let item =
+            Self { cover: cover.into(), user: user.proof(), sealed, signature: Signature([0; 64]) };
         Ok(Self { signature: user.sign(Label::Leave, &item.id().0), ..item })
     }
 
@@ -206,10 +212,27 @@ impl Item {
     }
 }
 
+impl Wish {
+    fn understood<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Self>, decode::Error> {
+        decoder.decode().map(|List(wishes)| wishes)
+    }
+}
+
+impl compat::Message for Wish {
+    /// Its user is not there to be told.
+    fn unknown(_: Unread) -> Option<Self> {
+        None
+    }
+
+    fn may_skip_fields(&self) -> bool {
+        !matches!(self, Self::CancelId(_))
+    }
+}
+
 impl Word {
     pub fn sign(self, mirror: &Identity) -> SignedWord {
         let signature = mirror.sign(Label::Left, &codec::encode(&self));
-        SignedWord { word: self, mirror: mirror.public().clone(), signature }
+        SignedWord { word: self.into(), mirror: mirror.public().clone(), signature }
     }
 }
 
@@ -248,7 +271,7 @@ mod tests {
         assert_eq!(item.open(&bob), None);
 
         let mut altered = item.clone();
-        altered.cover.lifetime_ms += 1;
+        altered.cover = Cover { lifetime_ms: 2, ..(*item.cover).clone() }.into();
         assert!(!altered.is_genuine() && altered.open(&worker).is_none());
 
         let mut taken = Item { user: bob.proof(), ..item };

@@ -9,6 +9,7 @@ pub mod attachment;
 pub mod blob;
 pub mod cipher;
 pub mod codec;
+pub mod compat;
 pub mod coordinator;
 pub mod fleet;
 pub mod history;

@@ -5,6 +5,7 @@
 
 use crate::{
     Address, Epoch, GrantId, Identity, JobId, Label, PublicKeys, Reader, Secret, Signature, codec,
+    compat::{self, Unread},
     history,
     job::Blob,
     mailbox::MailboxKey,
@@ -16,6 +17,9 @@ use minicbor::{Decode, Encode};
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum ClientMessage {
+    /// Stands for one that was not understood. Answered by [`WorkerMessage::Unsupported`].
+    #[n(63)]
+    Unknown(#[n(0)] Unread),
     /// The number comes back in the card, which dates it.
     #[n(0)]
     Card(#[n(0)] u64),
@@ -92,6 +96,40 @@ pub enum ClientMessage {
     Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
 }
 
+impl compat::Message for ClientMessage {
+    fn unknown(unread: Unread) -> Option<Self> {
+        Some(Self::Unknown(unread))
+    }
+
+    /// Questions change nothing, and a signed request holds its own conditions.
+    fn may_skip_fields(&self) -> bool {
+        matches!(
+            self,
+            Self::Card(_)
+                | Self::Tasks
+                | Self::Submit(_)
+                | Self::Cancel(_)
+                | Self::Watch(..)
+                | Self::Find(_)
+                | Self::Request(_)
+                | Self::Missed(_)
+                | Self::Log(..)
+                | Self::SharedBy(_)
+        )
+    }
+}
+
+impl compat::Message for WorkerMessage {
+    /// A reply is never answered, or the two could go on for ever.
+    fn unknown(_: Unread) -> Option<Self> {
+        None
+    }
+
+    fn may_skip_fields(&self) -> bool {
+        true
+    }
+}
+
 /// A new key's word that it takes over one grant. Without it, a user could occupy another's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
@@ -118,6 +156,9 @@ impl ClientMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum WorkerMessage {
+    /// That message was not understood, and nothing was done about it.
+    #[n(62)]
+    Unsupported(#[n(0)] Unread),
     #[n(0)]
     Card(#[n(0)] u64, #[n(1)] Card),
     #[n(1)]
@@ -126,7 +167,7 @@ pub enum WorkerMessage {
     Statement(#[n(0)] Signed),
     /// Nothing was recorded, and the job may yet run.
     #[n(3)]
-    NotNow(#[n(0)] JobId, #[n(1)] Wait),
+    NotNow(#[n(0)] JobId, #[cbor(n(1), decode_with = "compat::or_default")] Wait),
     /// The blob is a *preview*: enough to start fetching a large result. It promises nothing.
     #[n(4)]
     Progress(#[n(0)] JobId, #[n(1)] Progress, #[n(2)] Option<Box<Blob>>),
@@ -219,9 +260,13 @@ pub struct Card {
 }
 
 /// Why a worker says "not now".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, thiserror::Error)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode, thiserror::Error)]
 #[cbor(index_only)]
 pub enum Wait {
+    #[n(63)]
+    #[default]
+    #[error("the worker gives a reason that only a newer sealrun can show")]
+    Other,
     #[n(0)]
     #[error("the worker's queue is full")]
     Busy,

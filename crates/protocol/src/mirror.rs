@@ -7,7 +7,7 @@ mod entry;
 
 pub use entry::{Clear, Digest, Entry, Release, Tombstone};
 
-use crate::{Address, Hash, Identity, KeyProof, Label, Signature, codec, left::Mark};
+use crate::{Address, Hash, Identity, KeyProof, Label, Signature, codec, compat, left::Mark};
 use minicbor::{Decode, Encode};
 
 /// Where a log ends. Logs compare by term, then by sequence number. The default is an empty log.
@@ -34,11 +34,18 @@ pub struct Ballot {
 
 /// A call, with a number that its reply repeats.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct MirrorCall(#[n(0)] pub u64, #[n(1)] pub ToMirror);
+pub struct MirrorCall(
+    #[n(0)] pub u64,
+    #[cbor(n(1), decode_with = "compat::or_default")] pub ToMirror,
+);
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum ToMirror {
+    /// Stands for one that was not understood. Answered by [`Answer::Unsupported`].
+    #[n(63)]
+    #[default]
+    Unknown,
     /// Changes nothing.
     #[n(0)]
     Probe,
@@ -203,4 +210,7 @@ pub enum Answer {
     /// Nothing was appended, because the mirror has these entries without their results. In order.
     #[n(6)]
     Lacks(#[n(0)] Vec<u64>),
+    /// The call was not understood, and nothing was done about it.
+    #[n(62)]
+    Unsupported,
 }

@@ -11,10 +11,11 @@
 
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
+    compat::{self, Verbatim},
     fleet::GrantTag,
     mailbox::{ByteTag, Deposit, Slip},
 };
-use minicbor::{Decode, Encode, bytes::ByteArray};
+use minicbor::{Decode, Decoder, Encode, bytes::ByteArray, decode};
 use std::collections::BTreeMap;
 
 /// An entry holds the rules twice, beside the members' keys.
@@ -31,7 +32,8 @@ pub struct Policy {
     /// The members. While they change there are two sets, and a majority of each is needed.
     #[n(1)]
     pub members: Vec<Vec<Seat>>,
-    #[n(2)]
+    /// Whatever restricts belongs here. A mirror may skip any other field that it does not know.
+    #[cbor(n(2), decode_with = "Rules::or_closed")]
     pub rules: Rules,
     /// Those that have left the set, and serve their blobs until the members have them.
     #[n(3)]
@@ -44,6 +46,9 @@ pub struct Seat(#[n(0)] pub Address, #[n(1)] pub Option<String>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Rules {
+    /// They come from a later release, and all the rest is empty.
+    #[cbor(skip)]
+    pub are_unknown: bool,
     #[n(0)]
     pub readers: Readers,
     #[n(1)]
@@ -136,7 +141,7 @@ pub enum Message {
     #[n(0)]
     Question(#[n(0)] Question),
     #[n(1)]
-    Word(#[n(0)] Word, #[n(1)] KeyProof, #[n(2)] Signature),
+    Word(#[n(0)] Verbatim<Word>, #[n(1)] KeyProof, #[n(2)] Signature),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -234,6 +239,12 @@ impl Policy {
 }
 
 impl Rules {
+    /// An unknown rule may shut anybody out, so rules that have one admit nobody.
+    fn or_closed<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        let rules = compat::strictly(decoder, &mut ());
+        Ok(rules.unwrap_or(Self { are_unknown: true, ..Self::default() }))
+    }
+
     pub fn backup_of(&self, holder: Address) -> Option<&Backup> {
         self.backups.iter().find(|backup| backup.holder == holder)
     }
@@ -338,9 +349,11 @@ pub fn date_of(head: &Address) -> u64 {
 
 impl Word {
     pub fn sign(self, mirror: &Identity) -> Message {
-        Message::Word(self, mirror.proof(), mirror.sign(Label::Word, &codec::encode(&self)))
+        Message::Word(self.into(), mirror.proof(), mirror.sign(Label::Word, &codec::encode(&self)))
     }
+}
 
+impl Verbatim<Word> {
     pub fn is_signed(&self, mirror: &KeyProof, signature: &Signature) -> bool {
         mirror.verify(Label::Word, &codec::encode(self), signature).is_ok()
     }

@@ -15,6 +15,7 @@ use crate::{
     Address, Hash, Identity, KeyProof, Label, PublicKeys, Rng, SessionId, Signature,
     cipher::{Cipher, OpenError},
     codec::{self, DecodeError},
+    compat::Unread,
     keys::KeyError,
     repeats,
 };
@@ -36,6 +37,9 @@ pub enum Envelope {
     Reply(#[n(0)] Sealed),
     #[n(2)]
     NoSession(#[n(0)] SessionId),
+    /// Answers a head that could not be read.
+    #[n(62)]
+    Unsupported(#[n(0)] Unread),
     /// A message about sealed pieces, which need no session.
     #[n(3)]
     Bulk(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
@@ -158,10 +162,20 @@ impl Envelope {
 
     /// Whether a head claims to be a [`Self::Reply`], without decoding the rest of it.
     pub fn is_reply(head: &[u8]) -> bool {
-        codec::versioned(head).is_ok_and(|body| {
-            let mut decoder = minicbor::Decoder::new(body);
-            decoder.array().is_ok() && decoder.u8().is_ok_and(|variant| variant == 1)
-        })
+        Self::number(head) == Some(1)
+    }
+
+    /// The answer to a head that holds a message of a later release.
+    pub fn answer_if_unknown(head: &[u8]) -> Option<Self> {
+        // The first few hold only bytes, and are nearly all the traffic.
+        Self::number(head).filter(|number| *number > 4)?;
+        let error = minicbor::decode::<Self>(codec::versioned(head).ok()?).err()?;
+        error.is_unknown_variant().then(|| Self::Unsupported(Unread::of(head)))
+    }
+
+    fn number(head: &[u8]) -> Option<u32> {
+        let mut decoder = minicbor::Decoder::new(codec::versioned(head).ok()?);
+        decoder.array().and_then(|_| decoder.u32()).ok()
     }
 
     pub fn encode(&self) -> Bytes {

@@ -114,8 +114,17 @@ impl Greeter {
                 let Some(address) = login.verify() else {
                     return Verdict::Refused { attempt, why: Refusal::BadSignature };
                 };
+                let release = login.release.unwrap_or_default();
                 let (lane, serve, tokens) = (login.lane, login.serve, login.into_tokens());
-                Verdict::Party(Party { address, lane, serve, tokens, attempt, remote: false })
+                Verdict::Party(Party {
+                    address,
+                    lane,
+                    serve,
+                    tokens,
+                    attempt,
+                    release,
+                    remote: false,
+                })
             }
             Message::Peer(PeerFrame::Join(join)) if join.acceptor_nonce == self.nonce => {
                 let attempt = attempt_of(&join.dialler_nonce);

@@ -17,6 +17,7 @@ use sealrun_link::frame::{self, Frame, Version, recipients, shared};
 use sealrun_protocol::{
     Address, Hash, PublicKeys,
     codec::DecodeError,
+    compat,
     route::{Cargo, Lane, Route},
 };
 
@@ -60,7 +61,7 @@ pub enum PeerFrame {
     Gossip {
         #[n(0)]
         number: u64,
-        #[n(1)]
+        #[cbor(n(1), decode_with = "compat::or_default")]
         news: News,
     },
     /// A datagram from one of the sender's connections, for recipients at the receiver.
@@ -151,9 +152,13 @@ pub struct Member {
     pub started_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum News {
+    /// Stands for news of a later release. It keeps its number, or all would be sent again for ever.
+    #[n(63)]
+    #[default]
+    Unknown,
     /// Withdraws every offer. All that the sender knows follows.
     #[n(0)]
     Reset,
@@ -200,7 +205,10 @@ impl Message {
         if decoder.u64()? < FIRST_PEER_TAG {
             return Frame::decode(bytes).map(Self::Party);
         }
-        let (mut frame, rest) = frame::unpack(bytes)?;
+        let (mut frame, rest) = match frame::unpack(bytes) {
+            Ok(parts) => parts,
+            Err(error) => return Frame::if_unknown(bytes, error).map(Self::Party),
+        };
         if let PeerFrame::Forward { data, .. } = &mut frame {
             *data = rest;
         }

@@ -49,6 +49,7 @@ use backlog::Backlog;
 use peer::{Peer, Query};
 use sealrun_protocol::{
     Address, Envelope, Identity, JobId, Now, Rng, SessionId,
+    compat::List,
     job::Statement,
     mailbox::MailboxKey,
     message::{ClientMessage, WorkerMessage},
@@ -500,8 +501,8 @@ impl Core {
         let Some(&worker) = self.sessions.get(&id) else { return };
         let Some(peer) = self.peers.get_mut(&worker) else { return };
         let Some(session) = &mut peer.session else { return };
-        match session.receive::<Vec<WorkerMessage>>(reply, DataDigest::NONE) {
-            Ok(messages) => {
+        match session.receive::<List<WorkerMessage>>(reply, DataDigest::NONE) {
+            Ok(List(messages)) => {
                 let before = peer.unanswered();
                 peer.heard(counter, &self.book);
                 peer.heard_at = Some(now.tick);

@@ -65,6 +65,10 @@ impl<D: Disk> Mirror<D> {
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(&read)? } else { None };
         let Some(policy) = policy else { return self.serve(read, None, now) };
+        if policy.rules.are_unknown && !matches!(read, Read::Audit(_)) {
+            tracing::warn!(%worker, "refused a read: this worker's policy needs a newer sealrun");
+            return self.serve(read, None, now);
+        }
         let claim = match read {
             Read::Backup { holder, .. } => match policy.rules.backup_of(holder) {
                 None => return self.serve(read, None, now),
@@ -110,6 +114,8 @@ impl<D: Disk> Mirror<D> {
             {
                 self.pass_audit(read.worker())?;
             }
+            let own = own.filter(|it| !it.rules.are_unknown);
+            let checked = checked.filter(|it| !it.policy.rules.are_unknown);
             if let Read::Download(download) = read {
                 let clearance = self.clear_download(download, checked.zip(own), now)?;
                 self.downloads.push_back((download, clearance));

@@ -40,6 +40,8 @@ impl<D: Disk> Mirror<D> {
         let successors = self.store.worker(&worker).and_then(|log| log.successors.clone());
         let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
         let (answer, version, members) = match policy {
+            // It cannot say who may leave what, and the other members may.
+            Some((policy, _)) if policy.rules.are_unknown => return self.reject(),
             Some((policy, _)) => {
                 (self.take(item, u64::MAX, &policy, now)?, policy.version, members_in(&policy))
             }

@@ -5,7 +5,7 @@ use crate::policy::{Entry, Policy, token_digest};
 use minicbor::{Decode, Encode};
 use sealrun_link::{
     MAX_TOKENS,
-    frame::{Frame, Older},
+    frame::{Frame, Older, RELEASE, Release},
 };
 use sealrun_protocol::{Address, Hash, Now, route::Lane};
 use std::{collections::BTreeMap, time::Duration};
@@ -35,6 +35,7 @@ pub struct Party {
     /// The first that is valid says which institute is charged.
     pub tokens: Vec<String>,
     pub attempt: u64,
+    pub release: Release,
     /// It came from another machine, or through a proxy.
     pub remote: bool,
 }
@@ -82,6 +83,7 @@ pub struct Login {
     pub address: Address,
     pub serve: Option<Lane>,
     pub institute: Option<String>,
+    pub release: Release,
     /// No rule or timeout applies to the node's own mirror.
     pub is_own_mirror: bool,
     tokens: Vec<Hash>,
@@ -124,7 +126,7 @@ struct Meter {
 
 impl Refusal {
     /// With their names in the metrics.
-    pub const ALL: [(Self, &str); 14] = [
+    pub const ALL: [(Self, &str); 12] = [
         (Self::BadSignature, "bad_signature"),
         (Self::TokenMissing, "token_missing"),
         (Self::TokenUnknown, "token_unknown"),
@@ -136,23 +138,37 @@ impl Refusal {
         (Self::NotJoinable, "no_seat"),
         (Self::Full, "full"),
         (Self::Version(Older::Dialler), "older_program"),
-        (Self::Version(Older::Acceptor), "newer_program"),
         (Self::NodeVersion(Older::Dialler), "older_node"),
-        (Self::NodeVersion(Older::Acceptor), "newer_node"),
     ];
 }
 
 impl Party {
     /// One with no token, from this machine.
     pub fn new(address: Address, serve: Option<Lane>, lane: Lane) -> Self {
-        Self { address, lane, serve, tokens: Vec::new(), attempt: 0, remote: false }
+        Self {
+            address,
+            lane,
+            serve,
+            tokens: Vec::new(),
+            attempt: 0,
+            release: RELEASE,
+            remote: false,
+        }
     }
 }
 
 impl Login {
     pub fn own_mirror(address: Address, lane: Lane) -> Self {
         let (serve, tokens) = (Some(lane), Vec::new());
-        Self { address, serve, institute: None, is_own_mirror: true, tokens, meter: None }
+        Self {
+            address,
+            serve,
+            institute: None,
+            release: RELEASE,
+            is_own_mirror: true,
+            tokens,
+            meter: None,
+        }
     }
 }
 
@@ -175,7 +191,7 @@ impl Admission {
 
     /// Also returns when the login expires, if it does.
     pub fn admit(&mut self, party: &Party, now: Now) -> Result<(Login, Option<u64>), Refusal> {
-        let Party { address, serve, .. } = *party;
+        let Party { address, serve, release, .. } = *party;
         let tokens = party.tokens.iter().take(MAX_TOKENS).map(|token| token_digest(token));
         let tokens: Vec<_> = tokens.collect();
         let (institute, expiry) = self.check(address, &tokens, now)?;
@@ -184,7 +200,10 @@ impl Admission {
         }
         let institute = institute.map(String::from);
         let meter = institute.as_deref().map(|name| self.meter(name));
-        Ok((Login { address, serve, institute, is_own_mirror: false, tokens, meter }, expiry))
+        Ok((
+            Login { address, serve, institute, release, is_own_mirror: false, tokens, meter },
+            expiry,
+        ))
     }
 
     /// Returns the entries that were news.

@@ -185,6 +185,9 @@ impl Router {
                 self.connections.wake_with(id, Connection::repeat_greeting);
             }
             (Kind::Party(_), Message::Party(frame)) => self.handle_party_frame(id, frame, now),
+            (Kind::Inbound(_), Message::Party(Frame::Unknown(unread))) => {
+                self.connections.hint(id, Frame::Unsupported(unread), now);
+            }
             (Kind::Inbound(_), Message::Peer(frame)) => self.handle_peer_frame(id, frame, now),
             (Kind::Outbound(_), Message::Peer(PeerFrame::Echo { id: beat, missed_gossip })) => {
                 let Some(link) = connection.outbound() else { return };
@@ -392,6 +395,7 @@ impl Router {
                 let from = Sender { node: cluster.node(), connection: id };
                 self.forwarder(now).handle_datagram(from, lane, to, data);
             }
+            Frame::Unknown(unread) => connections.hint(id, Frame::Unsupported(unread), now),
             Frame::ListMirrors => {
                 cluster.subscribe(id, admission.policy(), connections, now);
                 pacer.tell_of_rush(id, connections, now);
@@ -462,6 +466,7 @@ impl Router {
 
     fn handle_news(&mut self, speaker @ Member { node, .. }: &Member, news: News, now: Now) {
         match news {
+            News::Unknown => {}
             News::Reset => self.forwarder(now).withdraw_offers(*node),
             News::Nodes(nodes) => {
                 self.cluster.handle_nodes(

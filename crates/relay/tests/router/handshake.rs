@@ -1,6 +1,6 @@
 use crate::net::*;
 use sealrun_link::{
-    frame::{Frame, Login, Older, VERSION, Version},
+    frame::{Frame, Login, OLDEST, Older, VERSION, Version},
     line::{Credentials, Line},
 };
 use sealrun_protocol::{
@@ -88,21 +88,27 @@ fn a_program_or_a_node_of_another_version_is_refused_with_who_must_upgrade() {
         Verdict::Refused { why, .. } => why,
         verdict => panic!("{verdict:?}"),
     };
-    for (version, older, words) in [
-        (Version(VERSION.0 - 1), Older::Dialler, "upgrade the one that was dialled"),
-        (Version(VERSION.0 + 1), Older::Acceptor, "upgrade the one that dialled"),
-    ] {
+    let login = |version| {
         let login = Login { version, ..Login::sign(&user, nonce, 7, Lane::Control, None, &[]) };
-        assert_eq!(refusal(Frame::Login(login.into()).into()), Refusal::Version(older));
+        Message::from(Frame::Login(login.into()))
+    };
+    let mut joiner = challenged("same", &acceptor, 2);
+    let Message::Peer(PeerFrame::Join(mut greeting)) = joiner.message() else { panic!() };
 
-        let mut joiner = challenged("same", &acceptor, 2);
-        let Message::Peer(PeerFrame::Join(mut greeting)) = joiner.message() else { panic!() };
-        greeting.version = version;
-        assert_eq!(refusal(PeerFrame::Join(greeting.clone()).into()), Refusal::NodeVersion(older));
-        // A node of the first release checks no version, so the dialler must.
-        let progress = joiner.handle_message(PeerFrame::Joined(greeting).into());
-        assert!(matches!(progress, Progress::Refused(why) if why.ends_with(words)));
-    }
+    greeting.version = Version(VERSION.0 + 1);
+    assert!(matches!(acceptor.handle_message(login(greeting.version)), Verdict::Party(_)));
+    let verdict = acceptor.handle_message(PeerFrame::Join(greeting.clone()).into());
+    assert!(matches!(verdict, Verdict::Peer { .. }));
+
+    greeting.version = Version(OLDEST.0 - 1);
+    assert_eq!(refusal(login(greeting.version)), Refusal::Version(Older::Dialler));
+    assert_eq!(
+        refusal(PeerFrame::Join(greeting.clone()).into()),
+        Refusal::NodeVersion(Older::Dialler)
+    );
+    // A node that is too old does not know it, so the dialler must check.
+    let progress = joiner.handle_message(PeerFrame::Joined(greeting).into());
+    assert!(matches!(progress, Progress::Refused(why) if why.ends_with("that was dialled")));
 }
 
 /// Loses, repeats, delays and corrupts messages, and replays those of earlier connections.

@@ -177,6 +177,7 @@ impl<D: Disk> Worker<D> {
         let decision = self.decide(caller, job, &request, grant.as_ref(), spent.as_ref(), cancel);
         let mut is_misspelt = false;
         let mut decision = match decision {
+            decision if !request.is_understood() => unsupported(decision),
             Decision::Accept { .. } if inputs == Inputs::Bad => {
                 let why = "the uploaded inputs do not match the hashes in the request";
                 Decision::Settle(Verdict::Refused(Reason::BadParameters, why.into()))
@@ -217,7 +218,9 @@ impl<D: Disk> Worker<D> {
             matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
         let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Unknown(_)))
             && !self.left.is_cancel_by_key(job, &request);
-        let is_deferred = (is_beaten || is_unrecorded) && self.defers_cancel(job, &request);
+        let is_deferred = (is_beaten || is_unrecorded)
+            && request.is_understood()
+            && self.defers_cancel(job, &request);
         let decision = if is_deferred { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
             (Decision::NotNow(why), _) => {
@@ -548,6 +551,24 @@ impl<D: Disk> Worker<D> {
 /// The earliest that a request can have been made. A cancel by key has the longest lifetime, so was made then.
 pub fn made_ms(deadline_ms: u64) -> u64 {
     deadline_ms.saturating_sub(MAX_LIFETIME_MS)
+}
+
+/// What takes a decision's place if the request has a field that this release does not know.
+fn unsupported(decision: Decision) -> Decision {
+    let why = String::from("the request needs a newer sealrun than the worker runs");
+    match decision {
+        Decision::Accept { .. } | Decision::Settle(Verdict::Refused(..)) => {
+            Decision::Settle(Verdict::Refused(Reason::Unsupported, why))
+        }
+        // That job may not be what was asked for, and "refused" would say that the key is unspent.
+        Decision::Settle(Verdict::Alias(job)) => {
+            Decision::Settle(Verdict::Conflict(job, Some(why)))
+        }
+        Decision::Declare(Verdict::Alias(job)) => {
+            Decision::Declare(Verdict::Conflict(job, Some(why)))
+        }
+        decision => decision,
+    }
 }
 
 /// The answer to a request whose grant has ended.

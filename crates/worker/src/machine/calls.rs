@@ -184,6 +184,9 @@ impl<D: Disk> Worker<D> {
                 self.find_key(caller, key)?
             }
             ClientMessage::Find(_) => {}
+            ClientMessage::Unknown(it) => {
+                self.sessions.send(session, WorkerMessage::Unsupported(it))
+            }
             ClientMessage::Mailbox(key) => self.sessions.offer_mailbox_key(session, key),
             ClientMessage::Received(jobs) => self.note_received(user, jobs),
             ClientMessage::Missed(counters) => self.send_missed(caller, counters),

@@ -230,7 +230,9 @@ impl<D: Disk> Worker<D> {
     /// Whether it is a cancel by key that cannot spend its key, and has no job to cancel yet.
     fn cannot_spend(&mut self, it: &Undecided) -> Result<bool> {
         let Wish::Cancel(signed) = &it.wish else { return Ok(false) };
-        let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
+        let Some(Request { action, key, user, deadline_ms, .. }) = understood(signed)? else {
+            return Ok(false);
+        };
         let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
         // Every copy joins the first, since no request is tried while one is still unrecorded.
         let is_beaten = self.left.beaten.remove(&it.job)
@@ -248,7 +250,9 @@ impl<D: Disk> Worker<D> {
     /// The refusal left the key free, so a job that was accepted after it is spared. Once the answer
     /// may have been dropped, so is any job from after the cancel was made.
     fn cancel_despite_refusal(&mut self, cancel: JobId, signed: &Signed) -> Result {
-        let Request { action, key, user, deadline_ms, .. } = codec::decode(&signed.body)?;
+        let Some(Request { action, key, user, deadline_ms, .. }) = understood(signed)? else {
+            return Ok(());
+        };
         let Some(key) = key.filter(|_| action == Action::CancelKey) else { return Ok(()) };
         let refused_ms = match self.state.jobs.get(&cancel).filter(|it| it.phase.is_final()) {
             Some(&known) => {
@@ -341,4 +345,9 @@ impl<D: Disk> Worker<D> {
         let known = self.state.jobs.get(job);
         Ok(self.left.is_declared || known.is_some_and(|it| !is_cancel || it.phase.is_final()))
     }
+}
+
+/// `None` for a request with a condition that this release cannot check.
+fn understood(signed: &Signed) -> Result<Option<Request>> {
+    Ok(Some(codec::decode::<Request>(&signed.body)?).filter(|it| it.is_all_of(signed)))
 }

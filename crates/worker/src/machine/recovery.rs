@@ -124,6 +124,7 @@ impl<D: Disk> Worker<D> {
     ) -> Result<Option<Adoptee>> {
         let accepted = self.accepted(job, known)?;
         let request: Request = codec::decode(&accepted.request.body)?;
+        let is_understood = request.is_all_of(&accepted.request);
         let same_epoch = request.epoch == self.journal.epoch();
         let is_from_last_epoch = Some(request.epoch) == self.journal.follows();
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
@@ -140,6 +141,9 @@ impl<D: Disk> Worker<D> {
             Phase::Accepted if same_epoch || is_from_last_epoch => {
                 self.scheduler.job_mut(job).is_from_last_epoch = is_from_last_epoch;
                 self.effects.extend(keep_inputs);
+                if !is_understood {
+                    self.cancel(job, "it needs the newer sealrun that accepted it")?;
+                }
                 return Ok(None);
             }
             Phase::Exited => return self.recover_exited(job, known),

@@ -6,6 +6,7 @@
 use super::commits::entry::Keys;
 use sealrun_protocol::{
     Address, Identity, JobId, KeyProof, Rng, SessionId, codec,
+    compat::List,
     limits::BATCH_BYTES,
     mailbox::MailboxKey,
     message::{ClientMessage, WorkerMessage},
@@ -133,7 +134,7 @@ impl Sessions {
         rng: &mut Rng,
     ) -> Result<(Caller, Vec<ClientMessage>), SessionError> {
         let (id, peer) = (call.0.session, |key: &_| Peer::new(from, Verifier::new(*key)));
-        let (session, messages) = self.open.open(call, DataDigest::NONE, rng, peer)?;
+        let (session, List(messages)) = self.open.open(call, DataDigest::NONE, rng, peer)?;
         if mem::replace(&mut session.state.route, from) != from {
             self.ahead.retain(|_, (to, _)| *to != id);
         }

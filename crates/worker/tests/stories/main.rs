@@ -18,3 +18,4 @@ mod sharing;
 mod space;
 mod starts;
 mod suspension;
+mod unknown;

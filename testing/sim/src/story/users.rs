@@ -170,14 +170,15 @@ impl Story {
         let (kind, user) = (world.dice.below(4), world.clients[client].user.clone());
         // A cancel by key counts under its user's live grant, whichever one it names.
         let kind = if kind == 2 && request.action == Action::CancelKey { 3 } else { kind };
+        let kind = if kind % 2 == 1 && request.nonce[0] < 85 { 4 } else { kind };
         match kind {
             0 => request.deadline_ms = world.checker.worker_time_ms(),
             1 => request.worker = Address([1; 32]),
             2 => request.grant = GrantId([1; 16]),
             _ => {}
         }
-        let mut signed =
-            Signed::batch(&user, Label::Request, vec![codec::encode(&request)]).remove(0);
+        let body = if kind == 4 { with_an_unknown_field(request.body()) } else { request.body() };
+        let mut signed = Signed::batch(&user, Label::Request, vec![body]).remove(0);
         if kind == 3 {
             signed.signature = old.signature;
         }
@@ -186,9 +187,17 @@ impl Story {
             "was accepted although it was for another worker",
             "was accepted without a grant",
             "was accepted without its user's signature",
+            "was accepted although it had an unknown field",
         ];
         world.report.count("job: forged or expired");
         world.checker.note_request(&signed, Some(why[kind]), world.now);
         world.query(client, ClientMessage::Submit(signed));
     }
+}
+
+/// Fills a request up to 23 fields, which is the most that its array's one-byte header can count.
+fn with_an_unknown_field(mut body: Vec<u8>) -> Vec<u8> {
+    let missing = 0x97 - std::mem::replace(&mut body[1], 0x97);
+    (1..=missing).for_each(|field| codec::append(&(field == missing).then_some(1), &mut body));
+    body
 }
