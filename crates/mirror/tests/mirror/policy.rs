@@ -3,7 +3,7 @@
 use crate::rig::{Caller, Rig, append, ballot, small};
 use sealrun_mirror::{Download, Settings};
 use sealrun_protocol::{
-    Address, BlobId, Envelope, Identity, Rng,
+    Address, BlobId, Envelope, Hash, Identity, Label, Rng, codec,
     mailbox::{Deposit, Message, Search, Slip},
     mirror::Clear,
     mirror::{Answer, Entry, Position, ToMirror},
@@ -67,7 +67,11 @@ impl Cluster {
     /// Appends the policy, and gives these mirrors the whole log.
     fn publish(&mut self, to: &[usize]) {
         self.policy.version = (1, self.log.len() as u64 + 1);
-        self.append(&[self.policy.slip(&self.rigs[0].callers[0].identity)]);
+        self.publish_slip(self.policy.slip(&self.rigs[0].callers[0].identity), to);
+    }
+
+    fn publish_slip(&mut self, policy: Slip, to: &[usize]) {
+        self.append(&[policy]);
         for &node in to {
             let answer = self.rigs[node].call(0, append(1, true), &self.log.concat());
             assert!(matches!(answer, Answer::Appended(_)));
@@ -193,6 +197,23 @@ fn a_mirror_that_missed_a_revocation_learns_of_it_before_it_serves() {
     cluster.revoke(&[0, 1]);
     cluster.up = vec![1, 2];
     assert!(!cluster.serves(2));
+}
+
+#[test]
+fn an_unknown_rule_stops_a_mirror_that_holds_it_or_hears_of_it() {
+    for rule in [None, Some("on weekdays")] {
+        let mut cluster = Cluster::new();
+        let (worker, null) = (&cluster.rigs[0].callers[0].identity, None::<u8>);
+        let Policy { members, rules: Rules { readers, backups, .. }, .. } = &cluster.policy;
+        let rules = (readers, backups, (0, 0), [0; 0], null, null, null, null, null, null, rule);
+        let body = codec::encode(&((1, cluster.log.len() + 1), members, rules));
+        let signature = worker.sign(Label::Policy, &Hash::of(&body).0);
+        let mut slip = cluster.policy.slip(worker);
+        slip.1.as_mut().unwrap().letter =
+            codec::encode(&(minicbor::bytes::ByteVec::from(body), worker.proof(), signature));
+        cluster.publish_slip(slip, &[0, 1]);
+        assert_eq!([cluster.serves(0), cluster.serves(2)], [rule.is_none(); 2]);
+    }
 }
 
 #[test]

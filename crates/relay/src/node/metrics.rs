@@ -12,12 +12,17 @@ use prometheus_client::{
         counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
+        info::Info,
     },
     registry::Registry,
 };
+use sealrun_link::frame::RELEASE;
 use sealrun_protocol::Now;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A party may claim any release, so only the most common get a series.
+const MAX_RELEASE_SERIES: usize = 4096;
 
 type Label = [(&'static str, String); 1];
 
@@ -26,6 +31,7 @@ pub fn render(shared: &Shared, usage: Option<Usage>) -> String {
     let mut registry = Registry::with_prefix("sealrun");
     let verdict = shared.verdict();
     register_router(shared, &verdict, registry.sub_registry_with_prefix("relay"));
+    register_releases(shared, usage.is_some(), registry.sub_registry_with_prefix("relay"));
     if let Some(usage) = usage {
         register_institutes(
             shared,
@@ -44,6 +50,7 @@ pub fn render(shared: &Shared, usage: Option<Usage>) -> String {
 pub fn render_mirror(mirror: &sealrun_mirror::Handle) -> String {
     let mut registry = Registry::with_prefix("sealrun_mirror");
     register_mirror(mirror, &mut registry);
+    register_own_release(&mut registry);
     text_of(&registry)
 }
 
@@ -101,6 +108,26 @@ fn register_router(shared: &Shared, verdict: &Verdict, registry: &mut Registry) 
         let help = "When the first certificate in the chain expires";
         registry.register("certificate_expiry_timestamp_seconds", help, ConstGauge::new(expiry));
     }
+}
+
+fn register_own_release(registry: &mut Registry) {
+    registry.register("build", "This program", Info::new([("release", RELEASE.to_string())]));
+}
+
+fn register_releases(shared: &Shared, names_institutes: bool, registry: &mut Registry) {
+    register_own_release(registry);
+    let family = Family::<Vec<(&str, String)>, Gauge>::default();
+    shared.hub.with(|router, _| {
+        let mut counts = Vec::from_iter(router.releases());
+        counts.sort_by_key(|(_, count)| *count);
+        for ((release, institute), count) in counts.into_iter().rev().take(MAX_RELEASE_SERIES) {
+            let mut labels = vec![("release", release.to_string())];
+            labels
+                .extend(institute.filter(|_| names_institutes).map(|it| ("institute", it.into())));
+            family.get_or_create(&labels).inc_by(count as i64);
+        }
+    });
+    registry.register("release_connections", "By the release that each says it runs", family);
 }
 
 fn register_institutes(shared: &Shared, usage: &Usage, verdict: &Verdict, registry: &mut Registry) {

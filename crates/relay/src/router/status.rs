@@ -4,7 +4,7 @@ use super::{
     ConnectionId, Membership, Reach, Refusal, Router, RuleCopies, State, Usage, connections::Kind,
 };
 use crate::{message::Member, policy::Policy};
-use sealrun_link::frame::Status;
+use sealrun_link::frame::{Release, Status};
 use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now, quorum,
@@ -183,6 +183,16 @@ impl Router {
     /// Whose token a connected worker used, at whichever node.
     pub fn institute_of(&self, worker: Address) -> Option<&str> {
         self.table.institute_of(worker)
+    }
+
+    /// How many connections each institute has with each release.
+    pub fn releases(&self) -> BTreeMap<(Release, Option<&str>), usize> {
+        let mut counts = BTreeMap::new();
+        for (_, party) in self.connections.parties().filter(|(_, it)| !it.is_own_mirror()) {
+            let login = party.login();
+            *counts.entry((login.release, login.institute.as_deref())).or_default() += 1;
+        }
+        counts
     }
 
     pub fn usage(&self) -> Usage {

@@ -2,6 +2,7 @@
 
 use sealrun_protocol::{
     Address, Envelope, Identity, PublicKeys, Rng, backoff,
+    compat::List,
     coordinator::{Answer, Call},
     message::{ClientMessage, WorkerMessage},
     route::{Datagram, LinkCommand, LinkEvent, Route},
@@ -71,8 +72,7 @@ impl Line {
 
     fn handle_reply(&mut self, head: &[u8]) -> Option<(u64, Answer)> {
         let (asked, session) = (self.call.as_ref()?.number, self.session.as_mut()?);
-        let messages: Vec<_> = match session.receive(Envelope::decode(head).ok()?, DataDigest::NONE)
-        {
+        let List(messages) = match session.receive(Envelope::decode(head).ok()?, DataDigest::NONE) {
             Err(SessionError::Restarted) => {
                 self.session = None;
                 self.hurry();

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     message::ClientMessage,
     signed::Signed,
 };
-use sealrun_worker::Effect;
+use sealrun_worker::machine::Effect;
 
 /// A request with a 23rd field.
 fn with_a_condition(bench: &mut Bench, task: &str, key: &str) -> Signed {
