@@ -156,7 +156,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         "-keyout relay.key -out relay.pem"
     )
     subprocess.run(request.split(), cwd=folder, check=True, capture_output=True)
-    command = [os.environ["SEALRUN_BIN"], "cluster", "up", "--json", "--dir", str(folder / "up")]
+    command = [os.environ["SEALRUN_BIN"], "cluster", "up", "--open", "--json", "--dir", str(folder / "up")]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout

@@ -11,6 +11,8 @@ mod driver;
 pub mod frame;
 pub mod line;
 mod link;
+#[cfg(target_os = "linux")]
+pub mod local;
 pub mod partner;
 mod pipe;
 pub mod redial;

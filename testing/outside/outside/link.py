@@ -1,5 +1,7 @@
 """A connection to one of the site's relay nodes, as docs/spec/relay.md describes it."""
 
+import ipaddress
+import os
 import random
 import socket
 import ssl
@@ -25,6 +27,7 @@ CHALLENGE, LOGIN, WELCOME, SEND, DELIVER, LOOKUP, KEYS = 0, 1, 2, 6, 7, 10, 11
 VERSION = 5
 # After this long a connection is given up, and the caller starts again on another.
 PATIENCE_SECONDS = 3
+LOCAL_HEADER = "Sealrun-Local"
 
 
 class WebSocket:
@@ -37,7 +40,10 @@ class WebSocket:
     def __init__(self, stream: socket.socket, uri: WebSocketURI) -> None:
         self._stream, self._protocol = stream, ClientProtocol(uri)
         self._frames: deque[Frame] = deque()
-        self._protocol.send_request(self._protocol.connect())
+        request = self._protocol.connect()
+        if ipaddress.ip_address(stream.getpeername()[0]).is_loopback:
+            request.headers[LOCAL_HEADER] = local_token()[0]
+        self._protocol.send_request(request)
         self._flush()
         deadline = time.monotonic() + PATIENCE_SECONDS
         while self._protocol.state is not State.OPEN:
@@ -117,6 +123,14 @@ def dial(options: list[str], identity: Identity) -> Iterator[Link]:
             tls = _trusting(dict(pairs).get("--ca"))
             stream = stack.enter_context(tls.wrap_socket(stream, server_hostname=uri.host))
         yield Link(WebSocket(stream, uri), identity)
+
+
+@cache
+def local_token() -> tuple[str, socket.socket]:
+    """Shows a node with no tokens that this process is on its machine, for as long as the socket is open."""
+    token, held = os.urandom(16).hex(), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    held.bind("\0sealrun-" + blake3(token.encode()).hexdigest()[:32])
+    return token, held
 
 
 def datagram(worker: bytes, envelope: bytes, version: int = 1) -> bytes:

@@ -15,7 +15,9 @@ def case_a_login_counts_only_at_the_relay_that_it_was_made_for():
         answers = []
 
         def mock(user):
-            with connect(rig.urls[0], proxy=None) as node:
+            with connect(
+                rig.urls[0], proxy=None, additional_headers={link.LOCAL_HEADER: link.local_token()[0]}
+            ) as node:
                 challenge = cbor2.loads(node.recv()[1:-4])
                 if not TRIGGER:
                     challenge[1] = os.urandom(32)

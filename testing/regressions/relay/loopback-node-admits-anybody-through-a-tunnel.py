@@ -13,6 +13,11 @@ def case_a_stranger_is_not_admitted_through_a_tunnel():
             rig.cli("relay", "token", "create", "--dir", rig.dir / "relay0", "lab")
             time.sleep(2)
         tunnel = Line(rig)
+        if TRIGGER:
+            with link.dial([f"--relay={rig.urls[0]}"], Identity(os.urandom(32))):
+                pass
+        # From here on it is a stranger, who sends the same bytes but can hold no socket on this machine.
+        link.local_token()[1].close()
         with contextlib.suppress(OSError), link.dial([f"--relay={tunnel.urls[0]}"], Identity(os.urandom(32))):
             need(False, "a stranger with no token was welcomed through the tunnel")
         need(tunnel.sent["down"], "set-up: the node never answered")

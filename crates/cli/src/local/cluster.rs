@@ -28,6 +28,7 @@ const POLL: Duration = Duration::from_millis(25);
 pub struct Shape {
     pub relays: Option<u16>,
     pub workers: Option<u16>,
+    pub open: bool,
 }
 
 pub struct Cluster {
@@ -63,7 +64,8 @@ impl Cluster {
         for (number, url) in (1..).zip(&urls) {
             let listen = ["relay", "--listen", url.trim_start_matches("ws://")];
             let peers = urls.iter().filter(|&peer| peer != url).flat_map(|peer| ["--peer", peer]);
-            let node = cluster.daemon(format!("relay{number}"), listen.into_iter().chain(peers));
+            let words = listen.into_iter().chain(peers).chain(shape.open.then_some("--open"));
+            let node = cluster.daemon(format!("relay{number}"), words);
             cluster.relays.push(node);
         }
         for name in (1..=cluster.layout.workers).map(|number| format!("w{number}")) {

@@ -38,7 +38,7 @@ pub async fn demo(format: Format) -> Result<()> {
     let tasks = format!(
         "\n[tasks.sequence]\ncommand = {command}\nparams.cell.type = \"string\"\nrequire_key = true\n"
     );
-    let shape = Shape { relays: Some(3), workers: Some(1) };
+    let shape = Shape { relays: Some(3), workers: Some(1), open: false };
     let cluster = Cluster::create(&scratch.path().join("cluster"), shape, &tasks).await?;
     let mut demo = Demo { cluster, instrument, format };
     let story = stop.within(demo.tell()).await;

@@ -42,12 +42,18 @@ Example:
         /// How many workers [default: as before, or 1]
         #[arg(long)]
         workers: Option<u16>,
+        /// Also admit whoever comes through a tunnel or a proxy
+        #[arg(long)]
+        open: bool,
     },
 }
 
-pub async fn run(Command::Up { dir, relays, workers }: Command, format: Format) -> Result<()> {
+pub async fn run(
+    Command::Up { dir, relays, workers, open }: Command,
+    format: Format,
+) -> Result<()> {
     let stop = Stop::after(None)?;
-    let mut cluster = Cluster::create(&dir, Shape { relays, workers }, SAMPLE_TASKS).await?;
+    let mut cluster = Cluster::create(&dir, Shape { relays, workers, open }, SAMPLE_TASKS).await?;
     let ended = stop.unless_interrupted(keep_up(&mut cluster, format)).await;
     cluster.stop().await;
     ended.unwrap_or(Ok(()))

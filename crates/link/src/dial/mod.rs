@@ -118,6 +118,8 @@ pub async fn dial(
         };
         let key = generate_key();
         let request = upgrade_request(url, &key);
+        #[cfg(target_os = "linux")]
+        let request = request + &local_header(url).map_err(DialError::Connect)?;
         let socket = match nonce {
             Some(_) => Socket::behind(transport, http::request(&request).into_bytes()),
             None => upgrade(transport, &request, &key).await?,
@@ -134,6 +136,12 @@ fn upgrade_request(url: &RelayUrl, key: &str) -> String {
         url.path,
         url.host_header(),
     )
+}
+
+#[cfg(target_os = "linux")]
+fn local_header(url: &RelayUrl) -> io::Result<String> {
+    use crate::local::{HEADER, token};
+    Ok(if url.is_loopback() { format!("{HEADER}: {}\r\n", token()?) } else { String::new() })
 }
 
 async fn upgrade(

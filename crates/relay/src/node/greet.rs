@@ -2,7 +2,7 @@
 
 use super::{
     Shared,
-    http::{Arrival, Path},
+    http::Arrival,
     hub::Attached,
     pump::{Port, pump},
 };
@@ -68,9 +68,9 @@ pub async fn join(shared: Arc<Shared>, dial: Dial) {
 async fn admit<'a>(
     shared: &'a Shared,
     socket: &mut Socket,
-    Arrival { from, path, nonce }: Arrival,
+    Arrival { from, is_local, nonce }: Arrival,
 ) -> io::Result<Result<(ConnectionId, Option<SemaphorePermit<'a>>), Refusal>> {
-    let key = if path == Path::Direct { shared.cluster_key() } else { shared.key.clone() };
+    let key = if is_local { shared.cluster_key() } else { shared.key.clone() };
     let (leaving, status) = shared.hub.with(|router, _| (router.is_leaving(), router.status()));
     // A party gives up its present connection for a node that does not ask it to move on.
     let leaving = leaving || shared.room.is_full();
@@ -89,7 +89,7 @@ async fn admit<'a>(
                 if place.is_none() {
                     break (party.attempt, Refusal::Full);
                 }
-                let party = Party { remote: path == Path::Remote, ..party };
+                let party = Party { remote: !is_local, ..party };
                 (party.attempt, shared.hub.with(|router, now| router.attach_party(party, now)))
             }
             Verdict::Peer { attempt, member, lane, answer } => (

@@ -11,7 +11,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use sealrun_link::{
-    RelayUrl, shortcut,
+    RelayUrl, local, shortcut,
     socket::{
         Role, Socket, Transport, accept_key,
         tcp::{ReadAhead, TLS_BUFFER_BYTES, UNSENT_BYTES, tune},
@@ -32,21 +32,11 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// A request with one of these came through a proxy.
 const FORWARDED: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
 
-/// Where a request came from, as far as it shows.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Path {
-    /// From a program on this machine.
-    Direct,
-    /// From this machine, but perhaps from a web page.
-    Page,
-    /// From another machine, or through a proxy.
-    Remote,
-}
-
 /// A connection that has asked for a WebSocket.
 pub struct Arrival {
     pub from: SocketAddr,
-    pub path: Path,
+    /// It has shown that it comes from a program on this machine.
+    pub is_local: bool,
     /// For the login, if it takes the [`shortcut`].
     pub nonce: Option<[u8; 32]>,
 }
@@ -71,13 +61,14 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
         }
         None => (None, Box::new(tcp)),
     };
-    let asked: Mutex<Option<(OnUpgrade, Path)>> = Mutex::default();
+    let asked: Mutex<Option<(OnUpgrade, Option<HeaderValue>)>> = Mutex::default();
     let service = service_fn(|mut request: Request<Incoming>| {
-        let (path, asked) = (path_of(&request, from), &asked);
+        let (looks_local, asked) = (looks_local(&request, from), &asked);
         async move {
-            let response = respond(shared, &request, path).await;
+            let response = respond(shared, &request, looks_local).await;
             if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-                *lock(asked) = Some((hyper::upgrade::on(&mut request), path));
+                let token = request.headers_mut().remove(local::HEADER).filter(|_| looks_local);
+                *lock(asked) = Some((hyper::upgrade::on(&mut request), token));
             }
             Ok::<_, Infallible>(response)
         }
@@ -87,29 +78,31 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     server.max_buf_size(MAX_REQUEST_BYTES);
     let serve = server.serve_connection(TokioIo::new(transport), service).with_upgrades();
     tokio::time::timeout(HTTP_LIFETIME, serve).await.ok()?.ok()?;
-    let (upgraded, path) = lock(&asked).take()?;
+    let (upgraded, token) = lock(&asked).take()?;
+    let is_local = token.map_or(Ok(false), |token| local::is_held_here(token.as_bytes())).ok()?;
     let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
     let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
-    Some((socket, Arrival { from, path, nonce }))
+    Some((socket, Arrival { from, is_local, nonce }))
 }
 
-fn path_of(request: &Request<Incoming>, from: SocketAddr) -> Path {
+/// Whether it shows no sign of another machine, a proxy or a web page. A tunnel shows none.
+fn looks_local(request: &Request<Incoming>, from: SocketAddr) -> bool {
     let headers = request.headers();
     let names_loopback = |host: &HeaderValue| {
         let url = format!("ws://{}", host.to_str().unwrap_or_default()).parse::<RelayUrl>();
         url.is_ok_and(|url| url.is_loopback())
     };
-    let is_local = from.ip().to_canonical().is_loopback()
+    from.ip().to_canonical().is_loopback()
         && headers.get_all(header::HOST).iter().all(names_loopback)
-        && !FORWARDED.iter().any(|name| headers.contains_key(*name));
-    match (is_local, headers.contains_key(header::ORIGIN)) {
-        (true, false) => Path::Direct,
-        (true, true) => Path::Page,
-        (false, _) => Path::Remote,
-    }
+        && !FORWARDED.iter().any(|name| headers.contains_key(*name))
+        && !headers.contains_key(header::ORIGIN)
 }
 
-async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
+async fn respond(
+    shared: &Shared,
+    request: &Request<Incoming>,
+    looks_local: bool,
+) -> Response<String> {
     if let Some(accept) = websocket_accept(request) {
         let mut response = text(StatusCode::SWITCHING_PROTOCOLS, "");
         response.headers_mut().extend([
@@ -121,7 +114,7 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     }
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
-        "/healthz/disks" => disks(shared, request, path),
+        "/healthz/disks" => disks(shared, request, looks_local),
         "/readyz/quorum" if !shared.hub.with(|router, now| router.has_quorum(now)) => {
             text(StatusCode::SERVICE_UNAVAILABLE, "it does not hear a majority of the nodes\n")
         }
@@ -131,7 +124,7 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
         "/readyz" | "/readyz/quorum" => {
             text(StatusCode::SERVICE_UNAVAILABLE, "starting, cut off, slow, draining or stopping\n")
         }
-        "/metrics" => scrape(shared, request, path).await,
+        "/metrics" => scrape(shared, request, looks_local).await,
         "/" => {
             text(StatusCode::UPGRADE_REQUIRED, "This is a sealrun relay. It speaks WebSocket.\n")
         }
@@ -139,8 +132,8 @@ async fn respond(shared: &Shared, request: &Request<Incoming>, path: Path) -> Re
     }
 }
 
-fn disks(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
-    let Some(is_host) = is_from_host(shared, request, path) else { return wrong_token() };
+fn disks(shared: &Shared, request: &Request<Incoming>, looks_local: bool) -> Response<String> {
+    let Some(is_host) = is_from_host(shared, request, looks_local) else { return wrong_token() };
     let verdict = shared.verdict();
     let status = if verdict.is_clear() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     text(status, &(if is_host { verdict.details() } else { verdict.summary() } + "\n"))
@@ -149,12 +142,12 @@ fn disks(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<S
 /// The names of the host's customers are not for everybody who can reach the port.
 ///
 /// `None` for a wrong token. To leave the names out would hide that mistake until the bills are due.
-fn is_from_host(shared: &Shared, request: &Request<Incoming>, path: Path) -> Option<bool> {
+fn is_from_host(shared: &Shared, request: &Request<Incoming>, looks_local: bool) -> Option<bool> {
     let secrets = &lock(&shared.credentials).metrics_secrets;
     match bearer_token(request).filter(|_| !secrets.is_empty()) {
         Some(token) => secrets.contains(&blake3::hash(token.as_bytes())).then_some(true),
         // What comes through a tunnel looks direct, so with a secret nobody goes without it.
-        None => Some(path == Path::Direct && secrets.is_empty()),
+        None => Some(looks_local && secrets.is_empty()),
     }
 }
 
@@ -164,8 +157,12 @@ fn wrong_token() -> Response<String> {
     response
 }
 
-async fn scrape(shared: &Shared, request: &Request<Incoming>, path: Path) -> Response<String> {
-    let Some(is_host) = is_from_host(shared, request, path) else { return wrong_token() };
+async fn scrape(
+    shared: &Shared,
+    request: &Request<Incoming>,
+    looks_local: bool,
+) -> Response<String> {
+    let Some(is_host) = is_from_host(shared, request, looks_local) else { return wrong_token() };
     let usage = if is_host { Some(shared.usage.fresh().await) } else { None };
     let mut response = text(StatusCode::OK, &metrics::render(shared, usage));
     let kind = HeaderValue::from_static(metrics::CONTENT_TYPE);

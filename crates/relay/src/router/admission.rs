@@ -53,7 +53,7 @@ pub enum Refusal {
     #[error("the token has expired: ask your institute or the relay's host for the new one")]
     TokenExpired,
     #[error(
-        "the relay has no tokens yet, so it admits nobody through a proxy or by a name other than \
+        "the relay has no tokens yet, so it admits only programs on its own machine that dial \
          localhost: its host must run `sealrun relay token create`, or start it with --open"
     )]
     NoTokens,

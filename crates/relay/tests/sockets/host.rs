@@ -78,6 +78,8 @@ async fn behind_a_proxy_a_node_admits_nobody_until_it_has_tokens_or_is_told_to_b
         "Host: 127.0.0.1\r\nX-Forwarded-For: 192.0.2.1",
         "Host: localhost\r\nForwarded: for=192.0.2.1",
         "Host: relay.example",
+        // The first of two counts. No process here holds it, as if it had come through a tunnel.
+        "Host: localhost\r\nSealrun-Local: from-afar",
         "Host: 127.0.0.1.example:443",
     ] {
         dial(&unset, headers).await.expect_down("start it with --open").await;
