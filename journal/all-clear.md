@@ -21,6 +21,8 @@ One check is enough because a later commit is on a quorum by itself. What can un
 The first two need a restart, and each draws a new *run*. A count is believed only if it was made under the runs that its reader
 knows, so a node cannot be misled by a peer that has yet to notice.
 
+Results and left items are counted by the surveys in which mirrors repair them. A worker that those find short is short here too.
+
 `relay status` used to read a file that the node touched every second, and that counted for three. It now asks the node.
 
 ## What went wrong

@@ -12,7 +12,7 @@ an ordinary restart. That was once taken for proof that no fix exists, but it on
 either if those rules forget it. A worker that appends to the mirror lifts both for its own log.
 
 **Cost.** If one node is down and all the others restart together, outcomes of workers that are off wait until it returns or is
-forgotten. Restarts in turn cost nothing.
+forgotten, as they already did after reboots. Restarts in turn cost nothing.
 
 **Not covered.** Nodes that were only cut off or frozen while they were forgotten go on serving until they hear of it. So do a lab's own
 mirrors that were declared dead.

@@ -1,6 +1,6 @@
 //! Nodes that return with their disks, after their host has forgotten them.
 
-use super::{WORKER, witnesses::SECOND};
+use super::{HOUR, WORKER, witnesses::SECOND};
 use crate::{
     Violation,
     story::Story,
@@ -17,7 +17,9 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
         let world = &mut story.world;
         world.epoch_may_change = true;
         for gone in [0, 1] {
-            world.switch_off(Who::Node(gone));
+            // With a reboot, they would doubt their stores and wait for the third anyway.
+            world.stop(Who::Node(gone), Stop::Kill);
+            world[Who::Node(gone)].paused_until = world.now + HOUR;
             world.forget(2, gone);
         }
         world.install(0, Site::empty());
@@ -25,7 +27,7 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
         world.run_for(30 * SECOND)?;
         assert!(world.report.counts.contains_key("state: a new epoch"));
         world.switch_off(WORKER);
-        [0, 1].into_iter().for_each(|gone| world.switch_on(Who::Node(gone)));
+        [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
         world.run_for(5 * SECOND * u32::from(hear_of_it))?;
         world.switch_off(Who::Node(2));
         assert!(!story.are_outcomes_served()?);
