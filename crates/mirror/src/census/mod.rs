@@ -179,14 +179,19 @@ impl Census {
         };
         let uncounted = self.nodes.iter().filter(|node| !has_counted(node));
         let is_draining = |node: &MirrorInfo| node.draining && address_of(node) == Some(self.own);
-        let mut short = if self.nodes.iter().any(is_draining) {
+        let others = if self.nodes.iter().any(is_draining) {
             let held = self.journals.iter().filter(|(_, journal)| journal.may_rely_on(self.own));
             let held = held.map(|(worker, _)| worker).chain(with_left_items);
-            BTreeMap::from_iter(held.map(|&it| (it, self.name(it, Shortage::Undrained))))
+            Vec::from_iter(held.map(|&it| (it, self.name(it, Shortage::Undrained))))
         } else {
             self.peers.values().flat_map(|peer| peer.short.workers().clone()).collect()
         };
-        short.extend(self.short.workers().clone());
+        let mut short = self.short.workers().clone();
+        for (worker, other) in others {
+            // A node that crashed just after a worker's first login has not saved its institute.
+            let known = short.entry(worker).or_insert_with(|| other.clone());
+            known.institute = known.institute.take().or(other.institute);
+        }
         let uncounted = uncounted.map(|node| node.node.clone()).collect();
         Report { nodes: self.nodes.clone(), uncounted, short, ..Report::default() }
     }

@@ -49,6 +49,16 @@ fn a_copy_that_its_worker_has_left_behind_is_no_shortage() {
 }
 
 #[test]
+fn a_worker_has_its_institute_if_any_mirror_knows_that() {
+    let mut cluster = Cluster::new(3, 1);
+    let worker = cluster.journals[0][0].0;
+    cluster.censuses[1].set_institutes([(worker, "oxford".into())].into());
+    cluster.replace_disk(0);
+    cluster.run_for(6);
+    assert!(cluster.reports().all(|it| it.short[&worker].institute.as_deref() == Some("oxford")));
+}
+
+#[test]
 fn only_a_listed_mirror_is_answered() {
     let mut cluster = Cluster::new(3, 1);
     for (asker, is_answered) in [(cluster.censuses[1].own, true), (Address([7; 32]), false)] {
