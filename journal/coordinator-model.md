@@ -48,5 +48,9 @@ fails if an accepted job loses its key, if an unused key stays blocked, or if an
 The second of those checks found what the model could not, since its batches have one call each. A batch that freed a key
 in doubt and held it again lost the hold, so two workers gave receipts. The spend still kept the key to one start.
 
+The model has no withdrawn tickets either, and a scripted story ran a key twice with one. The relay hid that a ticket was
+used, the administrator withdrew it, and a recovery passed that worker over. Waiting for every withdrawn ticket would
+teach administrators to waive workers. So uploads and handovers say which tickets their senders have seen used.
+
 Two moves that overlap can stall until a recovery. `fleet coordinator` refuses the second while it can see the first.
 The storms do not ask, and so recover after any such pair.

@@ -72,6 +72,15 @@ pub struct Batch {
     pub spends: Vec<String>,
 }
 
+/// A worker in the sender's roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Enrolment {
+    #[n(0)]
+    pub ticket: FactId,
+    #[n(1)]
+    pub is_used: bool,
+}
+
 /// Some of the keys that a worker's jobs have consumed, or may yet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Upload {
@@ -82,7 +91,7 @@ pub struct Upload {
     pub keys: Vec<Family>,
     /// In the last part: the workers in the sender's roster, which the relay may have hidden from others.
     #[n(2)]
-    pub workers: Option<Vec<FactId>>,
+    pub workers: Option<Vec<Enrolment>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -207,7 +216,7 @@ pub struct Handover {
     pub uploaded: Vec<Address>,
     /// Of the last host's roster. The next host's must have these workers and as many restrictions.
     #[n(3)]
-    pub workers: Vec<FactId>,
+    pub workers: Vec<Enrolment>,
     #[n(4)]
     pub restrictions: u64,
 }

@@ -326,7 +326,7 @@ impl Claimant {
         for &key in left.iter().rev().take(MAX_NAMES) {
             keys.extend(ledger.has(key)?.then_some(key));
         }
-        let workers = (left.len() <= MAX_NAMES).then(|| view.workers.keys().copied().collect());
+        let workers = (left.len() <= MAX_NAMES).then(|| view.enrolments().collect());
         Ok(Some(Upload { round, keys, workers }))
     }
 

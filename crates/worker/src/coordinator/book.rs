@@ -4,7 +4,7 @@ use super::View;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, KeyName,
-    coordinator::{Claim, Claims, MAX_NAMES, Round},
+    coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round},
     fleet::{FactId, Party},
 };
 use std::{
@@ -30,6 +30,9 @@ pub enum Record {
     /// Drops every claim, since another host's are newer.
     #[n(5)]
     Clear,
+    /// Another worker has seen this ticket used, which the relay may hide from the host.
+    #[n(6)]
+    Used(#[n(0)] FactId),
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -54,6 +57,7 @@ pub enum Subject {
     Office,
     Gap,
     Uploaded(Address),
+    Used(FactId),
 }
 
 #[derive(Default)]
@@ -61,6 +65,7 @@ pub struct Book {
     pub office: Option<Office>,
     pub has_gap: bool,
     uploaded: BTreeMap<Address, Round>,
+    used_tickets: BTreeSet<FactId>,
     /// Under a name, and a place in `workers`. Only uploads give a name to several.
     claims: BTreeMap<(KeyName, u32), Claim>,
     held: BTreeSet<(u32, KeyName)>,
@@ -74,6 +79,7 @@ impl Record {
             Self::Office(_) => Some(Subject::Office),
             Self::Gap(_) => Some(Subject::Gap),
             Self::Uploaded(worker, _) => Some(Subject::Uploaded(worker)),
+            Self::Used(ticket) => Some(Subject::Used(ticket)),
             Self::Claims(_) | Self::Free(..) | Self::Clear => None,
         }
     }
@@ -103,6 +109,7 @@ impl Book {
                     self.held.remove(&(place, name));
                 }
             }
+            Record::Used(ticket) => _ = self.used_tickets.insert(*ticket),
             Record::Clear => (self.claims, self.held) = Default::default(),
         }
     }
@@ -110,6 +117,7 @@ impl Book {
     pub fn current(&self, subject: Subject) -> Option<Record> {
         Some(match subject {
             Subject::Office => Record::Office(self.office?),
+            Subject::Used(ticket) => Record::Used(ticket),
             Subject::Gap => Record::Gap(self.has_gap),
             Subject::Uploaded(worker) => Record::Uploaded(worker, *self.uploaded.get(&worker)?),
         })
@@ -158,11 +166,30 @@ impl Book {
         self.uploaded.keys().copied().filter(|&it| self.has_upload(it, round)).collect()
     }
 
+    pub fn enrolments(&self, view: &View) -> Vec<Enrolment> {
+        let is_used = |it: Enrolment| it.is_used || self.used_tickets.contains(&it.ticket);
+        view.enrolments().map(|it| Enrolment { is_used: is_used(it), ..it }).collect()
+    }
+
+    /// Records of those uses of tickets that the host has not heard of.
+    pub fn news(&self, listed: &[Enrolment], view: &View) -> Vec<Record> {
+        let is_known = |ticket| {
+            self.used_tickets.contains(ticket)
+                || view.workers.get(ticket).and_then(Party::address).is_some()
+        };
+        listed
+            .iter()
+            .filter(|it| it.is_used && !is_known(&it.ticket))
+            .map(|it| Record::Used(it.ticket))
+            .collect()
+    }
+
     /// The names of the workers that may have spent keys which it lacks.
     pub fn awaited(&self, Office { round, is_census, .. }: Office, view: &View) -> Vec<String> {
         let is_awaited = |id: &FactId, worker: &Party| match worker.address() {
             Some(address) if self.has_upload(address, round) => false,
             Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
+            None if self.used_tickets.contains(id) => is_census,
             // The relay can hide that a ticket has been used.
             None => is_census && (worker.is_live() || view.hosts.contains(id)),
         };

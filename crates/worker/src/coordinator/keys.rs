@@ -33,9 +33,10 @@ impl Judge<'_> {
         let Some(Upload { round, keys, workers }) = upload else { return had_all };
         let names = BTreeSet::from_iter(keys.iter().map(|&key| self.view.namer.name(key)));
         self.add_claims(Claim::Spent, names.iter().copied().collect());
-        if workers.is_none() || *round != office.round {
+        let Some(workers) = workers.as_ref().filter(|_| *round == office.round) else {
             return had_all;
-        }
+        };
+        self.records.extend(self.book.news(workers, self.view));
         // All that the worker has is spent now, so these were freed by records that are lost.
         self.drop_claims(self.book.held_by(self.worker).filter(|it| !names.contains(it)).collect());
         self.records.push(Record::Uploaded(self.worker, office.round));

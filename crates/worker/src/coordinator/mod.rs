@@ -135,7 +135,7 @@ impl Coordinator {
             return Reply::hint(Answer::Turn(turn));
         } else if batch.upload.is_some() && !cx.has_room {
             return Reply::not_now(Delay::Journal);
-        } else if office.is_census && listed.any(|id| !cx.view.workers.contains_key(id)) {
+        } else if office.is_census && listed.any(|it| !cx.view.workers.contains_key(&it.ticket)) {
             return Reply::not_now(Delay::Roster);
         }
         let (records, done) = decide(worker, batch, office, cx, self.rng.u64());
@@ -189,7 +189,7 @@ fn hand_over(after: Option<KeyName>, cx @ Context { book, view, .. }: Context) -
         round,
         is_census,
         uploaded: book.uploaders(round),
-        workers: view.workers.keys().copied().collect(),
+        workers: book.enrolments(view),
         restrictions: view.restrictions,
     };
     let end = claims.is_empty().then(end);

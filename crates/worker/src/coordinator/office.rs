@@ -125,6 +125,7 @@ impl Takeover {
                     records.extend(claims.into_iter().map(Record::Claims));
                     if let Some(handover) = handover {
                         self.source = None;
+                        records.extend(cx.book.news(&handover.workers, cx.view));
                         records.extend(inherit(filled, handover));
                     }
                     records
@@ -153,7 +154,7 @@ impl Takeover {
 /// The relay may have shown the last host a worker, or a freed key, and not this one.
 fn is_level(view: &View, last: &Handover) -> bool {
     view.restrictions >= last.restrictions
-        && last.workers.iter().all(|it| view.workers.contains_key(it))
+        && last.workers.iter().all(|it| view.workers.contains_key(&it.ticket))
 }
 
 fn inherit(office: Office, Handover { round, is_census, uploaded, .. }: Handover) -> Vec<Record> {

@@ -2,7 +2,7 @@
 
 use sealrun_protocol::{
     Address, KeyName,
-    coordinator::{Namer, Round},
+    coordinator::{Enrolment, Namer, Round},
     fleet::{Fact, FactId, Kind, Origin, Party, Roster},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,5 +64,11 @@ impl View {
             }
         }
         Some(view)
+    }
+
+    pub fn enrolments(&self) -> impl Iterator<Item = Enrolment> {
+        self.workers
+            .iter()
+            .map(|(&ticket, it)| Enrolment { ticket, is_used: it.address().is_some() })
     }
 }

@@ -1,7 +1,7 @@
 //! Moves and recoveries, under a relay that shows each administrator another roster.
 
 use super::{ADA, HUB, Lab, Told};
-use crate::story::fleet::BOB;
+use crate::story::fleet::{BOB, WORKER};
 
 #[test]
 fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
@@ -46,6 +46,34 @@ fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
     lab.hide_all_since(&past);
     lab.appoint(ADA, 1, true)?;
     lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn withdrawing_a_ticket_whose_use_is_hidden_frees_no_key() -> Told {
+    for moves in [false, true] {
+        let mut lab = Lab::with_workers(0, &[1, HUB])?;
+        lab.make_ticket(ADA, 0)?;
+        let past = lab.world().past();
+        lab.use_ticket(0)?;
+        let key = lab.spend(0)?;
+        lab.turn_off(0);
+        lab.hide_all_since(&past);
+        lab.fleet.edit(ADA, |edit| edit.remove_worker("seq0").map(|_| Default::default()))?;
+        lab.appoint(ADA, 1, true)?;
+        lab.idle(10)?;
+        if moves {
+            lab.fleet.edit(ADA, |edit| {
+                edit.appoint_coordinator(WORKER, false).map(|()| Default::default())
+            })?;
+            lab.announce();
+            lab.idle(10)?;
+        }
+        let job = lab.run(1, key).expect("it has shown a card");
+        lab.idle(60)?;
+        let wait = &lab.world().lab.waits[&job];
+        assert!(wait.contains("lacks the spent keys of seq0."), "{wait}");
+    }
+    Ok(())
 }
 
 #[test]
