@@ -126,7 +126,7 @@ impl<'b, C, T: Decode<'b, ()>> Decode<'b, C> for Verbatim<T> {
 }
 
 /// The bytes of any one item.
-struct Item<'b>(&'b [u8]);
+pub(crate) struct Item<'b>(pub &'b [u8]);
 
 impl<'b, C> Decode<'b, C> for Item<'b> {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Self, decode::Error> {

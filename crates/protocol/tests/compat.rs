@@ -4,6 +4,7 @@ use minicbor::{Encode, bytes::ByteVec};
 use sealrun_protocol::{
     Address, Envelope, Hash, Identity, JobId, Label, Reader, Secret, codec,
     compat::{List, Unread, is_understood},
+    fleet::{Fact, Roster},
     job::{Reason, Statement, Verdict},
     left::{self, Letter, Wish},
     message::{ClientMessage, Wait, WorkerMessage},
@@ -120,4 +121,19 @@ fn signatures_of_unknown_fields_fit_and_are_passed_on() {
     let sent = (cover, signer.proof(), ByteVec::from(sealed), signer.sign(Label::Leave, &id.0));
     let stored: left::Item = read(read::<left::Item>(sent));
     assert!(stored.is_genuine() && stored.id() == id);
+}
+
+#[test]
+fn unknown_facts_are_kept_as_bytes_and_never_confirmed() {
+    let grant = ("ada", NULL, ["align"], NULL, NULL, NULL, NULL);
+    let (novel, limited) =
+        ((29, "new"), (5, ("ada", NULL, ["align"], NULL, NULL, NULL, "at night")));
+    for cbor in [minicbor::to_vec(novel).unwrap(), minicbor::to_vec(limited).unwrap()] {
+        let roster: Roster = minicbor::decode(&[&[0xa1, 7], &cbor[..]].concat()).unwrap();
+        assert_eq!(read::<Roster>(&roster).get(7), Some(&Fact::Unknown(cbor)));
+        assert!(!roster.has(&[read((7, 0))]) && roster.has(&roster.marks()));
+    }
+    // As a release that did not know grants would have kept one.
+    let kept = Fact::Unknown(minicbor::to_vec((5, grant)).unwrap());
+    assert!(matches!(read::<Roster>(BTreeMap::from([(7, kept)])).get(7), Some(Fact::Grant(_))));
 }

@@ -21,7 +21,7 @@ type Tasks = Option<Vec<String>>;
 #[cbor(flat)]
 pub enum Record {
     #[n(0)]
-    Fact(#[n(0)] Address, #[n(1)] FactId, #[n(2)] Fact),
+    Fact(#[n(0)] Address, #[n(1)] FactId, #[cbor(n(2), decode_with = "Fact::of_any_release")] Fact),
     #[n(1)]
     Account(#[n(0)] Address, #[n(1)] FactId, #[n(2)] Account),
     /// The running time at which a grant [expires](expiry).

@@ -52,6 +52,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     );
     let _ = codec::decode::<old_claims::Query>(bytes);
     assert!(!codec::decode::<old_claims::Batch>(bytes).is_ok_and(|batch| batch.is_genuine()));
+    let _ = codec::decode::<sealrun_protocol::compat::List<ClientMessage>>(bytes);
+    let _ = Envelope::answer_if_unknown(bytes);
     assert!(!codec::decode::<left::Item>(bytes).is_ok_and(|item| item.is_genuine()));
     if let Ok((entry, rest)) = Entry::parse(bytes) {
         assert_eq!(entry.bytes.len() + rest.len(), bytes.len());

@@ -45,6 +45,10 @@ pub enum Origin {
 
 impl Roster {
     pub fn appointment(&self) -> Option<(FactId, Appointment)> {
+        // It may have replaced any that can be read.
+        if self.facts().any(|(_, fact)| fact.is_unread_appointment()) {
+            return None;
+        }
         let all = self.facts().filter_map(|(id, fact)| match fact {
             Fact::Coordinator(appointment) => Some((id, *appointment)),
             _ => None,

@@ -10,6 +10,7 @@ mod replica;
 mod roster;
 mod sealed;
 mod ticket;
+mod unknown;
 
 pub use appointment::{Appointment, Origin};
 pub use edit::{Edit, EditError, Terms};

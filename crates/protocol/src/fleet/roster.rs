@@ -20,11 +20,14 @@ pub type GrantTag = u64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Roster(#[n(0)] BTreeMap<FactId, Fact>);
+pub struct Roster(#[cbor(n(0), decode_with = "super::unknown::facts")] BTreeMap<FactId, Fact>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Fact {
+    /// The bytes of a later release's fact. It is kept and passed on, and has no effect.
+    #[n(63)]
+    Unknown(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
     /// Stands in for a fact that no longer holds, so that no older roster can bring it back.
     #[n(0)]
     Removed,
@@ -186,12 +189,14 @@ impl Roster {
 
     /// What to ask a worker about, in order to learn whether it has all of this roster.
     pub fn marks(&self) -> Vec<Mark> {
-        let shared = self.facts().filter(|(id, _)| *id != UNREADABLE);
+        let shared = self.facts().filter(|(id, fact)| *id != UNREADABLE && fact.is_known());
         shared.map(|(id, fact)| Mark(id, fact.progress())).collect()
     }
 
     pub fn has(&self, marks: &[Mark]) -> bool {
-        marks.iter().all(|&Mark(id, least)| self.get(id).is_some_and(|it| it.progress() >= least))
+        marks.iter().all(|&Mark(id, least)| {
+            self.get(id).is_some_and(|it| it.is_known() && it.progress() >= least)
+        })
     }
 
     /// Those that have ended too.
