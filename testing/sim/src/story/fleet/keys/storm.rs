@@ -11,6 +11,7 @@ use crate::{
 };
 use sealrun_protocol::job::Action;
 use sealrun_worker::Command;
+use std::time::Duration;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Harm {
@@ -79,6 +80,9 @@ impl Lab {
         if appointments > 1 && self.is_moving() {
             self.appoint(ADA, 1, true)?;
         }
+        // The command asks again, since a worker takes no note of news while it is reading.
+        self.pass(Duration::from_secs(3))?;
+        self.announce();
         self.calm()
     }
 
