@@ -26,7 +26,7 @@ use sealrun_protocol::{
     codec::DecodeError,
     compat::Unread,
     limits::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES},
-    route::{Cargo, Datagram, Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Route},
+    route::{Datagram, Delivery, Lane, LinkCommand, LinkEvent, MirrorInfo, Route},
 };
 
 /// The first byte of every message, in every [`Version`].
@@ -114,17 +114,17 @@ pub enum Frame {
     Forgotten(#[n(0)] Vec<String>),
     /// See [`LinkCommand::Backlog`].
     #[n(15)]
-    Backlog(#[n(0)] Cargo, #[n(1)] u32),
+    Backlog(#[n(0)] u32),
     /// That other node has fallen silent, so a worker with a link to it should check that link.
     #[n(16)]
     Doubt(#[n(0)] u64),
     #[n(17)]
-    GoAhead(#[n(0)] Cargo),
+    GoAhead,
     /// When the party's token stops working, in milliseconds since 1970.
     #[n(18)]
     TokenExpires(#[n(0)] u64),
     #[n(19)]
-    InLine(#[n(0)] Cargo),
+    InLine,
     #[n(20)]
     Rush(#[n(0)] bool),
     /// Answers a frame that could not be read.
@@ -244,9 +244,9 @@ impl Frame {
             Self::Deliver { from, head, data } => {
                 LinkEvent::Delivery(Delivery { from, head, data })
             }
-            Self::InLine(cargo) => LinkEvent::InLine(cargo),
+            Self::InLine => LinkEvent::InLine,
             Self::Rush(is_on) => LinkEvent::Rush(is_on),
-            Self::GoAhead(cargo) => LinkEvent::GoAhead(cargo),
+            Self::GoAhead => LinkEvent::GoAhead,
             Self::Absent(address) => LinkEvent::Absent(address),
             Self::Keys(keys) => LinkEvent::Keys(keys),
             Self::Mirrors(mirrors) => LinkEvent::Mirrors(mirrors),
@@ -263,7 +263,7 @@ impl From<LinkCommand> for Frame {
             LinkCommand::ListMirrors => Self::ListMirrors,
             LinkCommand::Publish(keys) => Self::Publish(keys),
             LinkCommand::Lookup(address) => Self::Lookup(address),
-            LinkCommand::Backlog(cargo, size) => Self::Backlog(cargo, size),
+            LinkCommand::Backlog(size) => Self::Backlog(size),
         }
     }
 }

@@ -212,10 +212,7 @@ impl FarEnd {
             LinkEvent::Up | LinkEvent::Node(_) | LinkEvent::OtherNode(_) | LinkEvent::Absent(_) => {
                 0
             }
-            LinkEvent::Outage
-            | LinkEvent::Rush(_)
-            | LinkEvent::InLine(_)
-            | LinkEvent::GoAhead(_) => 0,
+            LinkEvent::Outage | LinkEvent::Rush(_) | LinkEvent::InLine | LinkEvent::GoAhead => 0,
         };
         self.0.events.push(event, bytes, 2 * EVENT_BYTES);
     }

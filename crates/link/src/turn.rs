@@ -1,9 +1,6 @@
 //! A party's place in one of its node's lines.
 
-use sealrun_protocol::{
-    Rng,
-    route::{Cargo, LinkCommand},
-};
+use sealrun_protocol::{Rng, route::LinkCommand};
 use std::time::Duration;
 
 /// In case the question or its answer was lost. Jitter may halve it.
@@ -32,21 +29,16 @@ impl Turn {
     }
 
     /// Asks for a go-ahead, if that is due.
-    pub fn ask(
-        &mut self,
-        (cargo, size): (Cargo, u32),
-        now: Duration,
-        rng: &mut Rng,
-    ) -> Option<LinkCommand> {
+    pub fn ask(&mut self, size: u32, now: Duration, rng: &mut Rng) -> Option<LinkCommand> {
         (now >= self.ask_at).then(|| {
             self.attempts += 1;
             self.ask_at = now + rng.jitter((FIRST_REPEAT * self.attempts).min(LONGEST_REPEAT));
-            LinkCommand::Backlog(cargo, size)
+            LinkCommand::Backlog(size)
         })
     }
 
     /// Gives the place up.
-    pub fn end(&mut self, cargo: Cargo) -> Option<LinkCommand> {
-        (std::mem::take(self).attempts > 0).then_some(LinkCommand::Backlog(cargo, 0))
+    pub fn end(&mut self) -> Option<LinkCommand> {
+        (std::mem::take(self).attempts > 0).then_some(LinkCommand::Backlog(0))
     }
 }

@@ -4,7 +4,7 @@ use sealrun_link::frame::{self, Frame, Login, MAX_RECIPIENTS, Status, Version};
 use sealrun_protocol::{
     Address, Hash, Identity, KeyProof, PublicKeys, Secret, Signature,
     limits::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES},
-    route::{Cargo, Lane, LinkCommand, MirrorInfo, Route},
+    route::{Lane, LinkCommand, MirrorInfo, Route},
 };
 
 fn bytes() -> impl Strategy<Value = Bytes> {
@@ -83,8 +83,8 @@ fn any_frame() -> impl Strategy<Value = Frame> {
         any::<u64>().prop_map(|attempt| Frame::Welcome { attempt }),
         any::<(u64, String)>().prop_map(|(attempt, reason)| Frame::Refused { attempt, reason }),
         any::<u64>().prop_map(|id| Frame::Ping { id }),
-        any::<u32>().prop_map(|size| Frame::Backlog(Cargo::Results, size)),
-        Just(Frame::GoAhead(Cargo::Blobs)),
+        any::<u32>().prop_map(Frame::Backlog),
+        Just(Frame::GoAhead),
         (any::<u64>(), any::<bool>(), status()).prop_map(|(id, draining, status)| Frame::Pong {
             id,
             draining,
@@ -205,7 +205,7 @@ fn the_examples_in_the_manual_are_what_the_code_makes() {
         ),
         Frame::Welcome { attempt: 7 },
         Frame::Ping { id: 1 },
-        LinkCommand::Backlog(Cargo::Requests, 20).into(),
+        LinkCommand::Backlog(20).into(),
         Frame::ListMirrors,
         Frame::Send { to: vec![(Route::bulk(Address([3; 32])), head.clone())], data: data.clone() },
         Frame::Deliver { from: Route::Back { node: 4, connection: 5 }, head, data },

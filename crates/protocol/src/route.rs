@@ -70,25 +70,10 @@ pub enum LinkCommand {
     Publish(PublicKeys),
     /// Answered by [`LinkEvent::Keys`] if any node has them.
     Lookup(Address),
-    /// About this much waits to be sent, in requests or in [`BACKLOG_UNIT_BYTES`]. Answered by
+    /// About this many requests wait to be sent. Answered by
     /// [`LinkEvent::GoAhead`] when it is its turn. 0 says that it has been answered, or no longer waits.
-    Backlog(Cargo, u32),
+    Backlog(u32),
 }
-
-/// What piles up in an outage, in the order in which nodes let it go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
-#[cbor(index_only)]
-pub enum Cargo {
-    #[n(0)]
-    Requests,
-    #[n(1)]
-    Results,
-    #[n(2)]
-    Blobs,
-}
-
-/// So much of a result costs the relay about as much as a request.
-pub const BACKLOG_UNIT_BYTES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
@@ -111,9 +96,9 @@ pub enum LinkEvent {
     /// Nobody serves this address just now.
     Absent(Address),
     /// The backlog has a place in the node's line.
-    InLine(Cargo),
+    InLine,
     /// The backlog may be sent.
-    GoAhead(Cargo),
+    GoAhead,
     /// Whether anybody waits in line at any node. Workers are told, and then get in line too.
     Rush(bool),
 }

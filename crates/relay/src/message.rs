@@ -18,7 +18,7 @@ use sealrun_protocol::{
     Address, Hash, PublicKeys,
     codec::DecodeError,
     compat,
-    route::{Cargo, Lane, Route},
+    route::{Lane, Route},
 };
 
 const FIRST_PEER_TAG: u64 = 32;
@@ -130,9 +130,9 @@ pub struct Report {
     /// The receiver takes datagrams far more slowly than another node does.
     #[n(2)]
     pub is_straggler: bool,
-    /// The earliest cargo that waits there for a go-ahead.
+    /// A backlog waits there for a go-ahead.
     #[n(3)]
-    pub first_in_line: Option<Cargo>,
+    pub has_line: bool,
     /// The digest of the rules on its disk.
     #[n(4)]
     pub saved_rules: u64,

@@ -24,7 +24,7 @@ def case_a_reagents_result_reaches_the_mirrors_in_a_rush():
             for _ in range(60):
                 for other in others:
                     with contextlib.suppress(OSError):
-                        other.send(link.frame([15, 1, 1000]))
+                        other.send(link.frame([15, 1000]))
                 if over.wait(1):
                     return
 

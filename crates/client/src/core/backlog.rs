@@ -1,10 +1,7 @@
 //! What piled up during an outage waits for the relay's go-ahead, since everybody's comes at once.
 
 use sealrun_link::Turn;
-use sealrun_protocol::{
-    Address, Rng,
-    route::{Cargo, LinkCommand},
-};
+use sealrun_protocol::{Address, Rng, route::LinkCommand};
 use std::{collections::BTreeSet, time::Duration};
 
 /// The relay is not trusted to give a go-ahead, but the line for millions of requests takes
@@ -80,9 +77,9 @@ impl Backlog {
 
     pub fn poll_command(&mut self, now: Duration, rng: &mut Rng) -> Option<LinkCommand> {
         match (self.held.is_empty(), self.awaited.is_empty()) {
-            (false, _) => self.turn.ask((Cargo::Requests, self.requests), now, rng),
+            (false, _) => self.turn.ask(self.requests, now, rng),
             (true, false) => None,
-            (true, true) => self.turn.end(Cargo::Requests),
+            (true, true) => self.turn.end(),
         }
     }
 }

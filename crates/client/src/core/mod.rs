@@ -335,8 +335,8 @@ impl Core {
                 self.lost_at.get_or_insert(now.tick);
             }
             LinkEvent::Outage => self.had_outage = true,
-            LinkEvent::InLine(_) => self.backlog.handle_in_line(now.tick),
-            LinkEvent::GoAhead(_) => self.active.extend(self.backlog.release()),
+            LinkEvent::InLine => self.backlog.handle_in_line(now.tick),
+            LinkEvent::GoAhead => self.active.extend(self.backlog.release()),
             LinkEvent::Absent(worker) => {
                 if let Some(peer) = self.peers.get_mut(worker) {
                     (peer.absent, peer.absent_at) = (true, now.tick);

@@ -5,12 +5,7 @@ use sealrun_client::{
     JobState,
     core::{Fact, Record},
 };
-use sealrun_protocol::{
-    JobId,
-    job::State,
-    message::ClientMessage,
-    route::{Cargo, LinkEvent},
-};
+use sealrun_protocol::{JobId, job::State, message::ClientMessage, route::LinkEvent};
 
 /// Ten jobs have waited for this long when the relay returns.
 fn after_outage(seed: u64, seconds: u64) -> (Pair, JobId) {
@@ -32,7 +27,7 @@ fn a_backlog_asks_until_it_may_go_and_gives_up_its_place_once_answered() {
 
     pair.backlogs.clear();
     pair.delay *= 60;
-    pair.core.handle_link(&LinkEvent::GoAhead(Cargo::Requests), pair.now);
+    pair.core.handle_link(&LinkEvent::GoAhead, pair.now);
     pair.run(1);
     assert_eq!((pair.submits(), pair.backlogs.len()), (10, 0));
     pair.run(1);
@@ -46,7 +41,7 @@ fn an_absent_worker_ends_the_turn() {
     pair.run(1);
     pair.loss_percent = 100;
     pair.backlogs.clear();
-    pair.core.handle_link(&LinkEvent::GoAhead(Cargo::Requests), pair.now);
+    pair.core.handle_link(&LinkEvent::GoAhead, pair.now);
     pair.run(1);
     assert!(pair.backlogs.is_empty());
     let worker = pair.draft(0).worker;
@@ -104,7 +99,7 @@ fn a_cancel_from_during_the_outage_does_not_wait() {
 fn a_backlog_that_has_its_place_seldom_asks_again() {
     let (mut pair, _) = after_outage(1, 1200);
     pair.run(1);
-    pair.core.handle_link(&LinkEvent::InLine(Cargo::Requests), pair.now);
+    pair.core.handle_link(&LinkEvent::InLine, pair.now);
     pair.backlogs.clear();
     pair.run(9);
     assert!(pair.backlogs.is_empty());

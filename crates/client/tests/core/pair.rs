@@ -169,7 +169,7 @@ impl Pair {
             while let Some(command) = self.core.poll_command(self.now) {
                 match command {
                     LinkCommand::Send(datagram) => self.send(datagram.to[0].1.to_vec()),
-                    LinkCommand::Backlog(_, requests) => self.backlogs.push(requests),
+                    LinkCommand::Backlog(requests) => self.backlogs.push(requests),
                     LinkCommand::ListMirrors => {}
                     other => panic!("the core sent {other:?}"),
                 }

@@ -286,7 +286,7 @@ impl Router {
         }
         self.cluster.detect_failures((last_tick, self.pacer.is_rush()), &mut self.connections, now);
         self.connections.review_pauses(now);
-        let elsewhere = self.cluster.first_in_line(&self.connections, now);
+        let elsewhere = self.cluster.has_line_elsewhere(&self.connections, now);
         if self.pacer.handle_tick(elsewhere, &mut self.connections, now) {
             for id in self.cluster.subscribers() {
                 self.pacer.tell_of_rush(id, &mut self.connections, now);
@@ -295,7 +295,7 @@ impl Router {
         self.forwarder(now).handle_tick();
         self.cluster.review_reach(&mut self.connections, now);
         self.cluster.review_stragglers(&mut self.connections, now);
-        for stuck in self.cluster.beat(self.pacer.first_in_line(), &mut self.connections) {
+        for stuck in self.cluster.beat(self.pacer.has_line(), &mut self.connections) {
             self.handle_closed(stuck, now);
         }
         self.cluster.publish_mirrors(self.admission.policy(), &mut self.connections, now);
@@ -374,8 +374,8 @@ impl Router {
     fn handle_party_frame(&mut self, id: ConnectionId, frame: Frame, now: Now) {
         let Self { connections, admission, cluster, directory, pacer, .. } = self;
         match frame {
-            Frame::Backlog(cargo, size) => {
-                return pacer.handle_backlog(id, (cargo, size), connections, now);
+            Frame::Backlog(size) => {
+                return pacer.handle_backlog(id, size, connections, now);
             }
             Frame::Ping { id: ping } => return connections.wake_with(id, |it| it.answer(ping)),
             _ => {}

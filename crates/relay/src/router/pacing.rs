@@ -1,7 +1,7 @@
 //! Lets parties send their backlogs after an outage, as fast as those are being answered.
 //!
 //! All at once, backlogs would keep commits and people who are at their desks waiting for seconds.
-//! So each kind of [`Cargo`] has a line, and only a window of it is under way. The parties say when
+//! So they form a line, and only a window of it is under way. The parties say when
 //! they have had answers, and so the window follows whatever is slowest: a node, a mirror, a worker
 //! or the network. See `journal/receipts-first.md`.
 
@@ -10,46 +10,27 @@ use super::{
     connections::{Connection, Connections},
 };
 use sealrun_link::frame::Frame;
-use sealrun_protocol::{Now, route::Cargo, timers::TURN_LASTS};
+use sealrun_protocol::{Now, timers::TURN_LASTS};
 use std::{collections::BTreeMap, time::Duration};
 
 /// No backlog counts for more, so a false size leaves most of the window to others.
 const LARGEST_BACKLOG: u64 = 1000;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
+/// In requests. It keeps a node of four cores busy at a round trip of 40 ms.
+const LEAST_WINDOW: u64 = 12_000;
+/// An answer that takes this much longer than the quickest is a sign of queues, which may be on
+/// the workers' machines, where no node sees them.
+const PROMPT: Duration = Duration::from_millis(300);
 
-/// How one cargo is paced. Sizes are those of [`sealrun_protocol::route::LinkCommand::Backlog`].
-#[derive(Clone, Copy)]
-struct Pace {
-    cargo: Cargo,
-    least_window: u64,
-    /// The window while an earlier cargo waits at any node, since every job loads several.
-    window_behind: u64,
-    /// An answer that takes this much longer than the quickest is a sign of queues, which may be on
-    /// the workers' machines, where no node sees them.
-    prompt: Duration,
-}
-
-const fn pace(cargo: Cargo, least_window: u64, window_behind: u64, prompt_ms: u64) -> Pace {
-    Pace { cargo, least_window, window_behind, prompt: Duration::from_millis(prompt_ms) }
-}
-
-/// Each least window keeps a node of four cores busy at a round trip of 40 ms.
-const PACES: [Pace; 3] = [
-    pace(Cargo::Requests, 12_000, 0, 300),
-    pace(Cargo::Results, 8000, 4000, 200),
-    pace(Cargo::Blobs, 16_000, 0, 300),
-];
-
+#[derive(Default)]
 pub struct Pacer {
-    lines: [Line; 3],
-    /// The earliest cargo that waits at another node.
-    elsewhere: Option<Cargo>,
+    line: Line,
     rush_until: Option<Duration>,
 }
 
+#[derive(Default)]
 struct Line {
-    pace: Pace,
     /// A connection gets only one place, however often it asks.
     places: BTreeMap<ConnectionId, u64>,
     window: Window,
@@ -73,17 +54,10 @@ struct Window {
     quickest: Option<Duration>,
 }
 
-impl Default for Pacer {
-    fn default() -> Self {
-        let line = |pace| Line { pace, places: BTreeMap::new(), window: Window::default() };
-        Self { lines: PACES.map(line), elsewhere: None, rush_until: None }
-    }
-}
-
 impl Pacer {
-    /// The earliest cargo that waits at this node.
-    pub fn first_in_line(&self) -> Option<Cargo> {
-        self.lines.iter().find(|line| !line.window.waiting.is_empty()).map(|line| line.pace.cargo)
+    /// Whether anybody waits at this node.
+    pub fn has_line(&self) -> bool {
+        !self.line.window.waiting.is_empty()
     }
 
     pub fn is_rush(&self) -> bool {
@@ -99,40 +73,39 @@ impl Pacer {
     pub fn handle_backlog(
         &mut self,
         id: ConnectionId,
-        (cargo, size): (Cargo, u32),
+        size: u32,
         connections: &mut Connections,
         now: Now,
     ) {
         let Some(party) = connections.get(id).and_then(Connection::party) else { return };
-        let line = &mut self.lines[cargo as usize];
+        let line = &mut self.line;
         match line.places.get(&id) {
             _ if size == 0 => line.handle_answer(id, now),
             None => line.add(id, party.login().institute.clone(), size.into()),
             Some(&place) if line.window.waiting.contains_key(&(place, id)) => {}
             // Its go-ahead was lost.
-            Some(_) => connections.wake_with(id, |it| it.go_ahead(cargo)),
+            Some(_) => connections.wake_with(id, Connection::go_ahead),
         }
         // The party takes silence after anything that it sends for a frozen node.
-        connections.hint(id, Frame::InLine(cargo), now);
+        connections.hint(id, Frame::InLine, now);
         self.release(connections, now);
     }
 
     pub fn remove(&mut self, id: ConnectionId) {
-        self.lines.iter_mut().for_each(|line| _ = line.remove(id));
+        self.line.remove(id);
     }
 
     /// Returns whether a rush has begun or ended. Workers are told, and then get in line too.
     pub fn handle_tick(
         &mut self,
-        elsewhere: Option<Cargo>,
+        has_line_elsewhere: bool,
         connections: &mut Connections,
         now: Now,
     ) -> bool {
-        self.elsewhere = elsewhere;
-        self.lines.iter_mut().for_each(|line| line.window.expire(now));
+        self.line.window.expire(now);
         self.release(connections, now);
         let was_rush = self.is_rush();
-        if self.first_in_line().or(elsewhere).is_some() {
+        if self.has_line() || has_line_elsewhere {
             self.rush_until = Some(now.tick + RUSH_OUTLASTS);
         }
         self.rush_until.take_if(|until| *until <= now.tick);
@@ -140,18 +113,8 @@ impl Pacer {
     }
 
     fn release(&mut self, connections: &mut Connections, now: Now) {
-        let mut first = self.elsewhere.unwrap_or(Cargo::Blobs);
-        for Line { pace, window, .. } in &mut self.lines {
-            let is_behind = first < pace.cargo;
-            // Answers under a narrower window do not show that this one would do.
-            window.growth *= u64::from(!is_behind);
-            let size = if is_behind { pace.window_behind } else { pace.least_window };
-            while let Some(id) = window.next(size, now) {
-                connections.wake_with(id, |it| it.go_ahead(pace.cargo));
-            }
-            if !window.waiting.is_empty() {
-                first = first.min(pace.cargo);
-            }
+        while let Some(id) = self.line.window.next(now) {
+            connections.wake_with(id, Connection::go_ahead);
         }
     }
 }
@@ -160,7 +123,7 @@ impl Line {
     fn add(&mut self, id: ConnectionId, institute: Option<String>, size: u64) {
         let Window { waiting, ends, head, .. } = &mut self.window;
         let end = ends.entry(institute).or_default();
-        let place = if self.pace.cargo == Cargo::Blobs { size } else { (*head).max(*end) };
+        let place = (*head).max(*end);
         *end = place + size.min(LARGEST_BACKLOG);
         waiting.insert((place, id), size.min(LARGEST_BACKLOG));
         self.places.insert(id, place);
@@ -177,7 +140,7 @@ impl Line {
         let Some((size, since)) = self.remove(id) else { return };
         let (Window { waiting, growth, quickest, .. }, wait) = (&mut self.window, now.tick - since);
         let quickest = *quickest.insert(quickest.map_or(wait, |it| it.min(wait)));
-        if wait >= quickest + self.pace.prompt {
+        if wait >= quickest + PROMPT {
             *growth = growth.saturating_sub(size / 2);
         } else if !waiting.is_empty() {
             // Only a window that holds somebody back has shown that a larger one would do.
@@ -187,8 +150,8 @@ impl Line {
 }
 
 impl Window {
-    fn next(&mut self, least_size: u64, now: Now) -> Option<ConnectionId> {
-        if self.under_way_size >= least_size + self.growth {
+    fn next(&mut self, now: Now) -> Option<ConnectionId> {
+        if self.under_way_size >= LEAST_WINDOW + self.growth {
             return None;
         }
         let ((place, id), size) = self.waiting.pop_first()?;

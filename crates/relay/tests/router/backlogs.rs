@@ -6,13 +6,13 @@ use crate::{
 };
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
-    route::{Cargo, Lane, LinkCommand, LinkEvent, Route},
+    route::{Lane, LinkCommand, LinkEvent, Route},
     timers::TURN_LASTS,
 };
 use sealrun_relay::{message::Message, router::TICK};
 
 fn name(net: &mut Net, client: End, requests: u32) {
-    net.command(client, LinkCommand::Backlog(Cargo::Requests, requests).into());
+    net.command(client, LinkCommand::Backlog(requests).into());
 }
 
 /// So many clients log in, and each names a backlog of this size.
@@ -22,20 +22,10 @@ fn line_up(net: &mut Net, count: usize, requests: u32) -> Vec<End> {
     clients
 }
 
-/// Each names a backlog of that cargo and size at this node.
-fn line_up_with(net: &mut Net, node: usize, cargo: Cargo, sizes: &[u32]) -> Vec<End> {
-    let join = |&size: &u32| {
-        let worker = net.client(node);
-        net.command(worker, LinkCommand::Backlog(cargo, size).into());
-        worker
-    };
-    sizes.iter().map(join).collect()
-}
-
 /// Those that have had a go-ahead since the last call.
 fn released(net: &mut Net, clients: &[End]) -> Vec<End> {
     let is_released =
-        |client: &End| net.events(*client).iter().any(|it| matches!(it, LinkEvent::GoAhead(_)));
+        |client: &End| net.events(*client).iter().any(|it| matches!(it, LinkEvent::GoAhead));
     clients.iter().copied().filter(is_released).collect()
 }
 
@@ -58,57 +48,6 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
     assert_eq!(released(&mut net, &clients).len(), 0);
     net.run(TICK);
     assert_eq!(released(&mut net, &clients).len(), 20);
-}
-
-#[test]
-fn results_get_half_their_window_and_blobs_none_while_requests_wait_at_any_node() {
-    let mut net = Net::new(2);
-    let clients = line_up(&mut net, 13, 1000);
-    net.run(TICK * 2);
-    let results = line_up_with(&mut net, 1, Cargo::Results, &[1000; 9]);
-    let blobs = line_up_with(&mut net, 1, Cargo::Blobs, &[100]);
-    assert!(released(&mut net, &results) == results[..4]);
-
-    name(&mut net, clients[0], 0);
-    net.run(TICK * 2);
-    assert!(released(&mut net, &results) == results[4..8]);
-    assert!(released(&mut net, &blobs).is_empty());
-    net.command(results[0], LinkCommand::Backlog(Cargo::Results, 0).into());
-    assert!(released(&mut net, &results) == results[8..] && released(&mut net, &blobs) == blobs);
-}
-
-#[test]
-fn results_that_wait_at_another_node_stop_blobs_and_no_other_results() {
-    let mut net = Net::new(2);
-    line_up_with(&mut net, 0, Cargo::Results, &[1000; 9]);
-    net.run(TICK * 2);
-    let results = line_up_with(&mut net, 1, Cargo::Results, &[1000; 8]);
-    let blobs = line_up_with(&mut net, 1, Cargo::Blobs, &[100]);
-    assert!(released(&mut net, &results) == results && released(&mut net, &blobs).is_empty());
-}
-
-#[test]
-fn prompt_answers_do_not_widen_a_window_that_is_behind_another_cargo() {
-    let mut net = Net::new(1);
-    line_up(&mut net, 13, 1000);
-    let results = line_up_with(&mut net, 0, Cargo::Results, &[1000; 20]);
-    for round in results.chunks(4) {
-        assert!(released(&mut net, &results) == round);
-        let done = LinkCommand::Backlog(Cargo::Results, 0);
-        round.iter().for_each(|&worker| net.command(worker, done.clone().into()));
-    }
-}
-
-#[test]
-fn the_smallest_blob_goes_first() {
-    let mut net = Net::new(1);
-    let first = line_up_with(&mut net, 0, Cargo::Blobs, &[1000; 16]);
-    let later = line_up_with(&mut net, 0, Cargo::Blobs, &[90_000, 2000, 50_000]);
-    for (done, next) in [(0, 1), (1, 2), (2, 0)] {
-        net.close(first[done]);
-        net.run(TICK);
-        assert!(released(&mut net, &later) == [later[next]]);
-    }
 }
 
 #[test]

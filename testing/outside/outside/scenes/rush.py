@@ -14,21 +14,21 @@ from ..session import Identity
 from ..stalls import STALL_SECONDS
 from .rig import Rig
 
-BACKLOG, SMALL_RESULTS = 15, 1
+BACKLOG = 15
 AHEAD = 150  # On each node. Their turns take about a minute.
 LONGEST_WAIT_SECONDS = 60
 ROWS = 4
 
 
 def _keep_lines_long(rig: Rig) -> None:
-    """Stands in for many busy workers, which get in line again as soon as their turns are over."""
+    """Stands in for many busy clients, which get in line again as soon as their turns are over."""
     dials = (link.dial([node], Identity(os.urandom(32))) for node in rig.link for _ in range(AHEAD))
     others, is_over = [rig.stack.enter_context(dial) for dial in dials], threading.Event()
 
     def ask() -> None:
         for other in others:
             with suppress(OSError):
-                other.send(link.frame([BACKLOG, SMALL_RESULTS, 1000]))
+                other.send(link.frame([BACKLOG, 1000]))
 
     def go_on() -> None:
         while not is_over.wait(1):

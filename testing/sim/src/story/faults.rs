@@ -2,7 +2,6 @@
 
 use super::{DAY, HOUR, Story};
 use crate::world::{CLIENTS, COPIES, Stop, Trap, Weather, Who};
-use sealrun_protocol::route::Cargo;
 use std::time::Duration;
 
 const MINUTE_MS: i64 = 60_000;
@@ -77,9 +76,8 @@ impl Story {
         if self.world.dice.percent(20) {
             return self.world.disperse_crowd(node);
         }
-        let cargo = self.world.dice.pick(&[Cargo::Requests, Cargo::Results, Cargo::Blobs]);
         let count = self.world.dice.pick(&[20, 20, 120]);
-        self.world.gather_crowd(node, "", cargo, count);
+        self.world.gather_crowd(node, "", count);
         // Only a sweep's results are held.
         let client = self.world.dice.below(CLIENTS);
         if self.world.is_awake(Who::Client(client)) {

@@ -27,7 +27,7 @@ use sealrun_link::frame::{Frame, Status};
 use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
-    route::{Cargo, Lane, MirrorInfo},
+    route::{Lane, MirrorInfo},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -455,13 +455,9 @@ impl Cluster {
         (self.peers.iter().count(), self.up(connections, now).count(), stragglers)
     }
 
-    /// The earliest cargo that waits at another node. A straggler's line holds nobody else's up.
-    pub fn first_in_line(&self, connections: &Connections, now: Now) -> Option<Cargo> {
-        let first = |peer: &Peer| {
-            let cargo = peer.report.first_in_line?;
-            Some(if peer.throughput.is_straggler() { Cargo::Blobs } else { cargo })
-        };
-        self.up(connections, now).filter_map(first).min()
+    /// Whether any backlog waits at another node.
+    pub fn has_line_elsewhere(&self, connections: &Connections, now: Now) -> bool {
+        self.up(connections, now).any(|peer| peer.report.has_line)
     }
 
     pub fn handle_beat(&mut self, url: &str, reaches: u32, report: Report) {
@@ -471,11 +467,7 @@ impl Cluster {
     }
 
     /// Returns the links that are not being read, and should be closed.
-    pub fn beat(
-        &self,
-        first_in_line: Option<Cargo>,
-        connections: &mut Connections,
-    ) -> Vec<ConnectionId> {
+    pub fn beat(&self, has_line: bool, connections: &mut Connections) -> Vec<ConnectionId> {
         let (patience_ms, mirror_rate) = (self.load.patience_ms(), self.mirror.throughput.rate());
         let mut stuck = Vec::new();
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
@@ -484,7 +476,7 @@ impl Cluster {
                 let Some(link) = connection.outbound() else { return };
                 let saved_rules = self.saved_rules;
                 let report =
-                    Report { patience_ms, mirror_rate, is_straggler, first_in_line, saved_rules };
+                    Report { patience_ms, mirror_rate, is_straggler, has_line, saved_rules };
                 link.beat(self.connectivity.nodes(), report);
                 stuck.extend(link.is_stuck().then_some(id));
             });

@@ -8,7 +8,7 @@ use crate::{message::Message, router::admission::Login};
 use sealrun_link::frame::{Frame, Status};
 use sealrun_protocol::{
     Address, Now,
-    route::{Cargo, Lane},
+    route::Lane,
     timers::{ABSENT_GAP, PARTY_SILENCE, PONG_AFTER},
 };
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub struct Connection {
     /// The end of the handshake, kept in case it is asked for again.
     greeting: Option<Message>,
     greeting_due: bool,
-    go_aheads_due: Vec<Cargo>,
+    go_aheads_due: u8,
     is_straggler: bool,
     last_word: Duration,
     unanswered_since: Option<Duration>,
@@ -110,7 +110,7 @@ impl Connection {
             greeting,
             greeting_due: true,
             pong_due: None,
-            go_aheads_due: Vec::new(),
+            go_aheads_due: 0,
             awake: false,
             last_heard: now.tick,
             last_progress: now.tick,
@@ -155,7 +155,7 @@ impl Connection {
     /// Until when a party's messages should wait for others. A welcome never does.
     pub fn lingers_until(&self, linger: Duration) -> Option<Duration> {
         let is_party = self.party().is_some_and(|party| !party.is_own_mirror());
-        let is_urgent = self.greeting_due || !self.go_aheads_due.is_empty();
+        let is_urgent = self.greeting_due || self.go_aheads_due > 0;
         let may_wait = !is_urgent && (1..FULL_PACKET_BYTES).contains(&self.queue.bytes());
         (is_party && may_wait).then(|| self.last_progress + linger)
     }
@@ -203,9 +203,8 @@ impl Connection {
     }
 
     /// Said twice, in one packet, since a party that is in line seldom asks again.
-    pub fn go_ahead(&mut self, cargo: Cargo) {
-        self.go_aheads_due.retain(|due| *due != cargo);
-        self.go_aheads_due.extend([cargo; 2]);
+    pub fn go_ahead(&mut self) {
+        self.go_aheads_due = 2;
     }
 
     /// What goes ahead of its queue.
@@ -214,8 +213,9 @@ impl Connection {
             return self.greeting.clone();
         }
         match &mut self.kind {
-            Kind::Party(_) if let Some(cargo) = self.go_aheads_due.pop() => {
-                Some(Frame::GoAhead(cargo).into())
+            Kind::Party(_) if self.go_aheads_due > 0 => {
+                self.go_aheads_due -= 1;
+                Some(Frame::GoAhead.into())
             }
             Kind::Party(_) => {
                 let id = self.pong_due.take()?;

@@ -5,7 +5,6 @@ use crate::{
     Promise, Violation,
     world::{Stop, Who},
 };
-use sealrun_protocol::route::Cargo;
 use std::{ops::Range, time::Duration};
 
 /// A node needs a minute for so many backlogs that are never answered.
@@ -22,9 +21,7 @@ impl Relay {
         }
         let (job, world) = (self.submit(0), &mut self.story.world);
         world.run_for(8 * SECOND)?;
-        nodes
-            .clone()
-            .for_each(|node| world.gather_crowd(node, &self.token, Cargo::Requests, LONG_LINE));
+        nodes.clone().for_each(|node| world.gather_crowd(node, &self.token, LONG_LINE));
         let is_paced = world.nodes.iter().all(|it| it.crowd.under_way.len() < LONG_LINE / 4);
         require(is_paced, Promise::Progress, "a node let a whole rush go at once")?;
         self.expect_end(job, 12 * SECOND, "a backlog waited behind another institute's line")?;
@@ -42,7 +39,7 @@ impl Relay {
         self.story.world.report.count("relay: a result was sent in a rush");
         let world = &mut self.story.world;
         let node = world.dice.below(world.nodes.len());
-        world.gather_crowd(node, &self.token, Cargo::Requests, LONG_LINE);
+        world.gather_crowd(node, &self.token, LONG_LINE);
         world.run_for(SECOND)?;
         let job = self.submit(2);
         self.expect_end(job, 10 * SECOND, "a rush held a large result back")?;
@@ -64,7 +61,7 @@ fn a_job_ends_in_a_rush_while_a_node_is_down() -> Result<(), Violation> {
         world.stop(Who::Node(down), Stop::Kill);
         world[Who::Node(down)].paused_until = world.now + 60 * SECOND;
         world.run_for(10 * SECOND)?;
-        world.gather_crowd((down + 1) % 3, &relay.token, Cargo::Requests, LONG_LINE);
+        world.gather_crowd((down + 1) % 3, &relay.token, LONG_LINE);
         world.run_for(SECOND)?;
         let job = relay.submit(0);
         relay.expect_end(job, 10 * SECOND, "a rush kept a job from its quorum")?;
@@ -78,7 +75,7 @@ fn no_result_waits_for_a_rush() -> Result<(), Violation> {
         let mut relay = Relay::new(crate::dice::Dice::new(seed), 3)?;
         relay.send_a_blob_in_a_rush()?;
         let world = &mut relay.story.world;
-        (0..3).for_each(|node| world.gather_crowd(node, &relay.token, Cargo::Results, LONG_LINE));
+        (0..3).for_each(|node| world.gather_crowd(node, &relay.token, LONG_LINE));
         world.run_for(SECOND)?;
         for job in Vec::from_iter((0..8).map(|_| relay.submit(0))) {
             relay.expect_end(job, 5 * SECOND, "a rush held a small result back")?;

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
     Address,
-    route::{Cargo, Datagram, Lane, LinkCommand, Route},
+    route::{Datagram, Lane, LinkCommand, Route},
 };
 use sealrun_relay::router::{ConnectionId, Party};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 /// The head of a datagram that only takes up the line.
 pub const JUNK: &[u8] = b"junk";
@@ -17,40 +17,38 @@ const BACKLOG_SIZE: u32 = 1000;
 /// At one node.
 #[derive(Default)]
 pub struct Crowd {
-    pub waiting: BTreeMap<ConnectionId, Cargo>,
+    pub waiting: BTreeSet<ConnectionId>,
     /// They have had their go-ahead, and have not said that they were answered.
-    pub under_way: BTreeMap<ConnectionId, Cargo>,
+    pub under_way: BTreeSet<ConnectionId>,
 }
 
 impl Crowd {
     pub(super) fn hear(&mut self, id: ConnectionId, frame: &Frame) {
-        if let Frame::GoAhead(cargo) = *frame
-            && self.waiting.remove(&id).is_some()
-        {
-            self.under_way.insert(id, cargo);
+        if *frame == Frame::GoAhead && self.waiting.remove(&id) {
+            self.under_way.insert(id);
         }
     }
 }
 
 impl World {
-    /// So many parties log in, and each asks for a place in that cargo's line.
-    pub fn gather_crowd(&mut self, node: usize, token: &str, cargo: Cargo, count: usize) {
+    /// So many parties log in, and each asks for a place in the line.
+    pub fn gather_crowd(&mut self, node: usize, token: &str, count: usize) {
         for _ in 0..count {
             let Some(id) = self.log_in_stranger(node, token) else { return };
-            self.nodes[node].crowd.waiting.insert(id, cargo);
-            self.send_as(node, id, LinkCommand::Backlog(cargo, BACKLOG_SIZE));
+            self.nodes[node].crowd.waiting.insert(id);
+            self.send_as(node, id, LinkCommand::Backlog(BACKLOG_SIZE));
         }
     }
 
     pub fn answer_crowd(&mut self, node: usize) {
-        for (id, cargo) in std::mem::take(&mut self.nodes[node].crowd.under_way) {
-            self.send_as(node, id, LinkCommand::Backlog(cargo, 0));
+        for id in std::mem::take(&mut self.nodes[node].crowd.under_way) {
+            self.send_as(node, id, LinkCommand::Backlog(0));
         }
     }
 
     pub fn disperse_crowd(&mut self, node: usize) {
         let Crowd { waiting, under_way } = std::mem::take(&mut self.nodes[node].crowd);
-        for id in waiting.into_keys().chain(under_way.into_keys()) {
+        for id in waiting.into_iter().chain(under_way) {
             self.step_router(node, |router, _, now| router.handle_closed(id, now));
         }
     }
