@@ -45,6 +45,10 @@ pub struct Access {
     pub answer: Option<Result<serde_json::Value, String>>,
     /// This node's blobs hear only probes.
     pub bulk_is_cut_at: Option<usize>,
+    /// No mirror hears of another's copies, so only the worker can repair one.
+    pub loses_surveys: bool,
+    /// A worker that starts now sends every piece itself, as a user who leaves inputs does.
+    pub orders_no_fetches: bool,
     /// What mirrors have served since this was last emptied.
     pub served: Vec<Served>,
     /// Each node that has ever served a job's deposit, and so has its bytes.

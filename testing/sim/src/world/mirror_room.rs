@@ -16,6 +16,15 @@ impl World {
         Stored::in_folder(folder.child(&self.worker.address().to_string()), blob, |_| {})
     }
 
+    /// Of the blob of which a loss of power would leave it most.
+    #[cfg(test)]
+    pub fn most_durable_pieces(&self, node: usize) -> u64 {
+        let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
+        let blobs = stored::list_in(&*folder).unwrap_or_default().into_iter();
+        let held = blobs.flat_map(|(blob, _)| self.durable_on_mirror(node, blob).try_held());
+        held.map(|it| sealrun_transfer::pieces::count(&it) as u64).max().unwrap_or(0)
+    }
+
     /// A mirror that has a piece of a blob owes room for all of it. Returns what it has not counted.
     pub fn forgotten_promises(&mut self, node: usize) -> Option<u64> {
         let counted: u64 = self.nodes[node].blobs()?.blobs.usage().iter().map(|it| it.1).sum();

@@ -10,7 +10,7 @@ use greetings::Greeting;
 use sealrun_link::frame::Frame;
 use sealrun_mirror::{Error, Memos, Mirror, census};
 use sealrun_protocol::{
-    Address, Now, PublicKeys, Rng,
+    Address, Envelope, Now, PublicKeys, Rng,
     route::{Lane, LinkCommand, LinkEvent},
 };
 use sealrun_relay::{
@@ -360,6 +360,11 @@ impl World {
     }
 
     pub(super) fn call_mirror(&mut self, node: usize, event: LinkEvent) {
+        if self.access.loses_surveys
+            && matches!(&event, LinkEvent::Delivery(it) if it.head == Envelope::Copies.encode())
+        {
+            return;
+        }
         if self.nodes[node].deaf_until > self.now || self.serve_old_claims(node, &event) {
             return;
         }

@@ -15,6 +15,8 @@ use sealrun_transfer::{answer::ReadPieces, piece_file::SLOT_BYTES};
 use std::time::Duration;
 
 const MOMENT: Duration = Duration::from_millis(1);
+/// Each of two mirrors is sent 16 pieces before it has confirmed any on a new connection.
+const FIRST_WINDOWS: u64 = 32;
 
 /// Once, pieces whose room had been promised took the last byte, and no deletion could commit.
 #[test]
@@ -45,6 +47,7 @@ fn a_delete_succeeds_on_mirrors_that_filled_under_a_promised_result() -> Result<
 fn a_result_whose_holders_were_both_replaced_is_copied_again_at_once() -> Result<(), Violation> {
     for seed in 0..5 {
         let (mut story, owed) = Story::with_a_large_result(seed)?;
+        story.world.access.loses_surveys = true;
         story.world.stop(WORKER, Stop::PowerLoss);
         story.world.epoch_may_change = true;
         for node in 0..story.world.nodes.len() {
@@ -103,6 +106,7 @@ fn a_holder_that_was_rolled_back_is_mended_with_its_journal() -> Result<(), Viol
         story.wait_for(Story::open_work)?;
         let owed = owed(&story).into_iter().find(|it| !in_backups.contains(&it.blob.id));
         let owed = owed.expect("a large result");
+        story.world.access.loses_surveys = true;
         // Pings grow rare.
         story.world.run_for(Duration::from_secs(240))?;
         let holds =
@@ -151,10 +155,13 @@ fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), 
 
 /// Once, the holder whose node came back last was replaced, and the whole result was sent again.
 #[test]
-fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation> {
+fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(), Violation> {
     let cases = [(0, false), (0, true), (5, true), (10, true), (20, true), (100, true)];
     for (seed, (behind_ms, comes_back)) in (0..3).flat_map(|seed| cases.map(|it| (seed, it))) {
         let mut story = Story::settled(seed)?;
+        story.world.access.orders_no_fetches = true;
+        story.world.stop(WORKER, Stop::Kill);
+        story.calm()?;
         let slots = |story: &Story| {
             [0, 1, 2].map(|node| story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64)
         };
@@ -174,19 +181,77 @@ fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation
             story.world.stop(Who::Node(node), Stop::Kill);
             story.world[Who::Node(node)].paused_until = story.world.now + Duration::from_secs(away);
         }
-        // What is sent before the nodes are back is lost.
-        story.world.run_for(Duration::from_millis(900))?;
-        let (missing, sent) = (1500 - gained(&story, prompt).min(1500), story.pieces_sent());
+        let at_restart = gained(&story, prompt);
         story.world.run_for(Duration::from_secs(8))?;
+        assert!(gained(&story, prompt) < at_restart + 20, "a holder went on without the other");
         if comes_back {
             story.world.resume(Who::Node(late));
         }
         story.world.run_for(Duration::from_secs(if comes_back { 5 } else { 60 }))?;
         assert_eq!(story.open_work(), None);
-        let sent = story.pieces_sent() - sent;
-        assert!(sent < missing + 20, "{sent} pieces were sent, of which {missing} were missing");
+        assert_eq!(gained(&story, third) < 10, comes_back);
     }
     Ok(())
+}
+
+#[test]
+fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation> {
+    let cases = [(0, 8), (0, 600), (5, 8), (10, 8), (20, 8), (100, 8)];
+    for (seed, (behind_ms, late_s)) in (0..3).flat_map(|seed| cases.map(|it| (seed, it))) {
+        let (repeated, _) = restart_under_an_upload(seed, behind_ms, [1, 1, late_s])?;
+        assert!(repeated <= FIRST_WINDOWS, "{repeated} pieces were sent again");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_result_is_not_sent_again_if_its_holders_come_back_together() -> Result<(), Violation> {
+    for (seed, behind_ms) in (0..3).flat_map(|seed| [0, 5, 10, 20, 100].map(|ms| (seed, ms))) {
+        for away_s in [[6, 1, 1], [1, 6, 6]] {
+            let (repeated, third) = restart_under_an_upload(seed, behind_ms, away_s)?;
+            assert!(repeated <= FIRST_WINDOWS, "{repeated} pieces were sent again");
+            assert!(third < 10 || away_s[0] == 1, "a holder was replaced");
+        }
+    }
+    Ok(())
+}
+
+/// The third mirror, a holder, and one that is behind it are each away for so many seconds. Returns
+/// how many pieces were sent that the holders had already, and how many the third has gained.
+fn restart_under_an_upload(
+    seed: u64,
+    behind_ms: u64,
+    away_s: [u64; 3],
+) -> Result<(u64, u64), Violation> {
+    let mut story = Story::settled(seed)?;
+    let slots = |story: &Story| {
+        [0, 1, 2].map(|node| story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64)
+    };
+    let before = slots(&story);
+    let gained = |story: &Story, node: usize| slots(story)[node].saturating_sub(before[node]);
+    // Output that is changed would be sealed again, as a blob that no mirror has begun.
+    story.world.tampering_percent = 0;
+    story.send_job_of(1500);
+    story.step_until(|story| (0..3).filter(|&node| gained(story, node) > 400).count() == 2)?;
+    let mut nodes = [0, 1, 2];
+    nodes.sort_by_key(|&node| gained(&story, node));
+    let [third, prompt, late] = nodes;
+    story.world.access.bulk_is_cut_at = Some(late);
+    story.world.run_for(Duration::from_millis(behind_ms))?;
+    story.world.access.bulk_is_cut_at = None;
+    for (node, away) in nodes.into_iter().zip(away_s) {
+        story.world.stop(Who::Node(node), Stop::Kill);
+        story.world[Who::Node(node)].paused_until = story.world.now + Duration::from_secs(away);
+    }
+    // What is sent before the nodes are back is lost.
+    story.world.run_for(Duration::from_millis(900))?;
+    let [ahead, behind] = [prompt, late].map(|node| story.world.most_durable_pieces(node));
+    // Either of two holders that come back together may answer first.
+    let held = if away_s[1] < away_s[2] { ahead } else { ahead.min(behind) };
+    let (missing, sent) = (1500 - held, story.pieces_sent());
+    story.world.run_for(Duration::from_secs(12))?;
+    assert_eq!(story.open_work(), None);
+    Ok(((story.pieces_sent() - sent).saturating_sub(missing), gained(&story, third)))
 }
 
 /// Once, each mirror stayed full of a result that had no outcome, and so could not be deleted.
