@@ -41,6 +41,15 @@ One run each, on a machine that was busy with other work.
 | The same, when three nodes are added | Every moved copy | 2 MB |
 | A node dies at 80 MB of 120, on a line of 10 MB/s | 87, 84 and 89 s, with 201 to 203 MB sent | 17, 15 and 15 s for the three nodes, with 120 MB sent |
 
+The time from the start of a node with an empty disk until every copy was whole again, on loopback, with no copy made twice:
+
+| Lost | Worker on | Worker off, with the survey's 2 s of grace |
+|---|---|---|
+| One blob of 1 GB | 2.1 s | 4.7 s |
+| 1,200 blobs of 150 KB | 2.5 s | 3.5 s |
+
+What a repair adds to the wait of live jobs was not measured, nor what the surveys of thousands of workers cost.
+
 ## What went wrong
 
 - **A repair was made twice.** A member made the lost copy again after 2 s. The worker replaced the lost member 2 s later, still believed that the first had
@@ -48,8 +57,13 @@ One run each, on a machine that was busy with other work.
 - **A test seemed to show 200 pieces sent twice** after a restart of every node. We guessed that the third mirror was sent what was still on its way to the
   source, and let it fetch those pieces too. The count did not move: they had been sent to dead nodes, before the worker knew. The change stayed, since it made
   the code shorter.
+- **The second way of repair hid faults in the first.** Five mutants of the worker's replicator survived their stories, since a survey or a fetch mended what they
+  broke. Those stories now run with surveys lost, or with no fetches ordered.
 
-## What copying cannot do
+## What copying does not do
+
+A small keyed result gets no spare copy while all three members are well, but only once one is lost. Its deposit is made 250 ms after the outcome, too soon to
+say that nobody collects it, and a later entry to say so would cost each such job a commit.
 
 A worker that finds most of its members gone begins a new epoch, whatever the last one holds. So a copied left job
 [still does not run](bugs/a-left-job-is-lost-with-two-disks.md) after two losses. That needs new members, and not only copies.
