@@ -109,7 +109,8 @@ impl<D: Disk> Mirror<D> {
         items: Vec<(Item, u64)>,
         now: Now,
     ) -> Result<(), Error> {
-        let Some((policy, _)) = self.held_policy(worker)? else { return Ok(()) };
+        let known = self.held_policy(worker)?.filter(|(policy, _)| !policy.rules.are_unknown);
+        let Some((policy, _)) = known else { return Ok(()) };
         for (item, left_ms) in items {
             if item.cover.worker == worker
                 && item.cover.blobs.len() <= MAX_BLOBS
