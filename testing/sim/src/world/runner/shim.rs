@@ -183,7 +183,7 @@ impl World {
         }
     }
 
-    pub(super) fn shims_with(&self, copy: usize, job: JobId) -> Vec<ShimId> {
+    pub fn shims_with(&self, copy: usize, job: JobId) -> Vec<ShimId> {
         let has_it = |it: &Shim| it.job.as_ref().is_some_and(|it| it.id == job);
         let found = self.shims.all.iter().filter(|(_, it)| has_it(it));
         found
