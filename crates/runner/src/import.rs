@@ -103,6 +103,8 @@ impl Import {
         let from = &self.from;
         for slot in from.slots()? {
             [from.lock(slot), from.counter(slot)].iter().for_each(|it| _ = fs::remove_file(it));
+            // Release 0.3.0 kept a link to the slot there.
+            let _ = fs::remove_file(from.slot(slot).with_extension("d"));
             let _ = fs::remove_dir(from.slot(slot));
         }
         for name in [NAMES, ADOPTED, folders::SUPERVISORS, MARKER] {
