@@ -6,7 +6,6 @@ are then kept.
 """
 
 import argparse
-import os
 import shutil
 import sys
 import tempfile
@@ -15,7 +14,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import next_release
 from cluster import PATIENCE_S, Cluster, Failure, expect, wait_until
 
 # The first hosts the fleet's coordinator.
@@ -144,9 +142,9 @@ def check(cluster: Mixed) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="sealrun, built from this source")
-    this = parser.parse_args().program.resolve()
-    target = Path(os.environ.get("CARGO_TARGET_DIR", next_release.ROOT / "target"))
-    later = next_release.build(target.resolve() / "next")
+    parser.add_argument("next", type=Path, help="the program that next_release.py has built")
+    args = parser.parse_args()
+    this, later = args.program.resolve(), args.next.resolve()
     cluster = Mixed(Path(tempfile.mkdtemp(prefix="mixed-")), this, later)
     try:
         check(cluster)

@@ -1,9 +1,11 @@
+#!/usr/bin/env python3
 """Builds a program that plays the next release, from an edited copy of the source.
 
 It sends new messages and optional fields unasked. With NOVEL set, its requests have a new condition and its
 rosters a new kind of fact. It prints "novel: …" when it sees what became of them.
 """
 
+import argparse
 import os
 import shutil
 import subprocess
@@ -92,3 +94,9 @@ def build(folder: Path) -> Path:
         check=True,
     )
     return folder / "release/sealrun"
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="where to build it")
+    print(build(parser.parse_args().folder.resolve()))
