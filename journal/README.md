@@ -37,6 +37,10 @@ keeper is a shim.
 | [Outcomes on mirrors](outcomes-on-mirrors.md) | When a mirror may hand out an outcome. |
 | [Deposits](deposits.md) | Where an outcome waits while its worker is off, and when it is left there. |
 | [Leaving jobs](leaving-jobs.md) | Where a request waits while its worker is off, how the worker hears of it, and what that costs. |
+| [The all-clear](all-clear.md) | When a node may say that a disk can go. |
+| [Mirrors copy to each other](mirrors-copy-to-each-other.md) | How a lost copy is made again while its worker is off. |
+| [Handovers](handovers.md) | How mirrors are to move an absent worker's journal. Designed, and not built. |
+| [A stop needs fresh proof](a-stop-needs-fresh-proof.md) | When a worker's folder can be thrown away. |
 
 ## Messages and the relay
 
@@ -52,6 +56,7 @@ keeper is a shim.
 | [The first call](first-call.md) | How a command's first call leaves two round trips sooner. |
 | [A cut between two nodes](cuts-between-nodes.md) | Why parties move, and parcels take no second hop. |
 | [Versions and dialling](versions-and-dialling.md) | How an old program is told to upgrade, and how addresses and proxies are chosen. |
+| [A wire that can change](a-wire-that-can-change.md) | How neighbouring releases work together without ignoring a restriction. |
 | [After an outage](after-an-outage.md) | Who comes back first, how backlogs are paced, and what clients cost. |
 | [Dials after an outage](dials-after-an-outage.md) | Why a party dials one node, and not all. |
 | [One slow node in a flood](slow-nodes.md) | Why a slow node was worse than a dead one, and what leaves it out. |
@@ -92,6 +97,7 @@ keeper is a shim.
 |---|---|
 | [Registers that merge forwards](registers.md) | How rosters, successions and tokens outlive absent nodes and new disks. |
 | [One run in a fleet](claims.md) | How workers claim a reagent's key on the mirrors, and what that costs. |
+| [The coordinator](coordinator.md) | Why a lab's own machine gives out a fleet's keys, in place of those claims. |
 | [A fleet](fleet.md) | How one laptop manages many workers through a relay that is not trusted. |
 | [Colleagues, history and pauses](colleagues-and-history.md) | Who else may read a job, how jobs are listed, and what a resume ends. |
 | [Shared keys](shared-keys.md) | Which keys are one key, and where an uncollected result waits. |
@@ -99,6 +105,7 @@ keeper is a shim.
 | [Storing output](packing.md) | Sealing a result without losing it, or needing its size twice. |
 | [One account of space](account-of-space.md) | Why room is promised before it is used. |
 | [One gate before every start](one-gate.md) | What is checked again when a job has waited. |
+| [One typed gate](one-typed-gate.md) | Why one function gives the reason for every wait. |
 | [The local word](local-word.md) | How a worker's own grants meet a fleet's roster. |
 | [Keys that differ only in zeros](lookalike-keys.md) | Why `7` is refused after `007`, and never taken for it. |
 
@@ -118,6 +125,8 @@ keeper is a shim.
 | [Taking turns](taking-turns.md) | How sweeps shared one machine, before [a lower priority](sweeps-without-turns.md) replaced turns. |
 | [What a spawn costs](spawn-cost.md) | Where a short job's processor time goes. |
 | [Success needs proof](proof-of-success.md) | What a job must show before it succeeds. |
+| [Verdicts by rule](verdicts-by-rule.md) | Why a verdict reads only exit statuses, names and settings. |
+| [The run folder](the-run-folder.md) | Why jobs run outside the worker's folder, and the one check that is left. |
 
 ## The shape of the code
 
@@ -127,6 +136,7 @@ keeper is a shim.
 | [Special mechanisms](special-mechanisms.md) | What each hand-made mechanism gains by itself, and which were deleted. |
 | [The router's parts](parts-of-the-router.md) | Which part of a relay node owns which state. |
 | [What the three logs share](shared-storage-code.md) | Which storage code is written once, and why the layouts stay apart. |
+| [A quicker CI](quicker-ci.md) | Where CI's time went, and what runs side by side. |
 
 ## What the checks found
 
@@ -134,6 +144,7 @@ keeper is a shim.
 |---|---|
 | [The simulator](simulator-findings.md) | Faults in elections, changes of members, repairs and the outbox. |
 | [The simulator's reach](simulator-reach.md) | How it came to run links, the outbox, sheets and real files, what that found, and what it leaves out. |
+| [The coordinator's model](coordinator-model.md) | How the coordinator was checked, and the second runs that this found. |
 | [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
 | [Measuring scale](scale.md) | Ten times the customer and its first collapse, shards, the perfect broker, and capacity. |
 | [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
