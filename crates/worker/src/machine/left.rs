@@ -1,8 +1,8 @@
 //! Requests and cancels that users left on the mirrors while the worker was off.
 //!
 //! The worker stands in for the absent client: it repeats each wish until that is decided, and has
-//! the mirrors drop an item once all its answers are committed. Nothing else about it is recorded,
-//! so after a crash the items are simply read again.
+//! the mirrors drop an item once all its answers are committed. After a crash the items are simply
+//! read again. Only a cancel that waits for a fleet's coordinator is also kept in the journal.
 
 use super::{
     Effect, Result, Worker,
@@ -13,7 +13,11 @@ use super::{
 };
 use crate::{
     blobs::Call,
-    state::{filings::Note, record::Record},
+    state::{
+        claims::{self, LeftCancel},
+        filings::Note,
+        record::Record,
+    },
 };
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, KeyProof, codec,
@@ -75,6 +79,24 @@ struct Undecided {
     key: Option<(Address, Family)>,
 }
 
+/// What some cancels may be meant for.
+struct Targets {
+    jobs: BTreeSet<JobId>,
+    /// Of any user, since a cancel by key can spend that for everyone.
+    keys: BTreeSet<Family>,
+}
+
+impl Targets {
+    fn of(cancels: &[Undecided]) -> Self {
+        let keys = cancels.iter().filter_map(|it| Some(it.key?.1)).collect();
+        Self { jobs: cancels.iter().map(|it| it.job).collect(), keys }
+    }
+
+    fn include(&self, it: &Undecided) -> bool {
+        self.jobs.contains(&it.job) || it.key.is_some_and(|(_, key)| self.keys.contains(&key))
+    }
+}
+
 impl Left {
     pub fn recheck(&mut self) {
         self.cancels.extend(self.unrecorded.drain(..));
@@ -103,10 +125,6 @@ impl Left {
         all.filter(|it| matches!(it.wish, Wish::Submit(_))).filter_map(|it| it.key)
     }
 
-    fn has_recorded_cancels(&self) -> bool {
-        self.cancels.is_empty() && self.lapsed.is_empty() && self.unrecorded.is_empty()
-    }
-
     pub fn needs_rechecks(&self) -> bool {
         !self.items.is_empty()
     }
@@ -115,6 +133,7 @@ impl Left {
 impl<D: Disk> Worker<D> {
     pub(super) fn advance_left(&mut self) -> Result {
         self.journal.take_left().into_iter().for_each(|item| self.open_left(&item));
+        self.open_kept_cancels()?;
         if !self.is_roster_stale() {
             mem::take(&mut self.left.lapsed).into_iter().for_each(|it| self.left.push(it));
         }
@@ -125,12 +144,22 @@ impl<D: Disk> Worker<D> {
             has_new_key || beaten.contains(&it.job) || self.state.jobs.contains_key(&it.job)
         };
         cancels.extend(unrecorded.extract_if(.., is_due));
+        let mut targets = None;
         for _ in 0..WISHES_PER_STEP {
             let next = match self.left_can_go_on() {
                 true => self.left.cancels.pop_front().or_else(|| self.left.due.pop_front()),
                 false => None,
             };
             let Some(undecided) = next else { break };
+            // Every cancel has been tried by now, so no request overtakes its own.
+            if matches!(undecided.wish, Wish::Announce(..) | Wish::Submit(_))
+                && targets
+                    .get_or_insert_with(|| Targets::of(&self.left.unrecorded))
+                    .include(&undecided)
+            {
+                self.left.waiting.push(undecided);
+                continue;
+            }
             self.update_grants()?;
             if self.has_lapsed(self.left.items[&undecided.item].user.address()) {
                 self.left.lapsed.push(undecided);
@@ -147,8 +176,9 @@ impl<D: Disk> Worker<D> {
             let due = Vec::from_iter(self.left.deferred.extract_if(.., is_due));
             due.into_iter().try_for_each(|undecided| self.try_wish(undecided))?;
         }
+        self.keep_parked_cancels()?;
         // A change of members may be what gives the journal room again.
-        let is_done = self.left.has_recorded_cancels() || !self.can_record();
+        let is_done = self.has_recorded_left_cancels() || !self.can_record();
         if self.journal.is_left_unrecorded() && is_done {
             self.append_batch()?;
             self.journal.note_left_recorded();
@@ -156,9 +186,9 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// A request waits for every cancel, so that none overtakes its own.
+    /// A request waits until every cancel has been read.
     pub(super) fn left_can_go_on(&self) -> bool {
-        let may_submit = || self.left.unrecorded.is_empty() && self.journal.has_read_left(0);
+        let may_submit = || self.journal.has_read_left(0);
         (!self.left.cancels.is_empty() || !self.left.due.is_empty() && may_submit())
             && self.can_record()
             && !self.awaits_roster()
@@ -187,15 +217,72 @@ impl<D: Disk> Worker<D> {
         defers
     }
 
+    fn has_recorded_left_cancels(&self) -> bool {
+        let Left { cancels, lapsed, unrecorded, .. } = &self.left;
+        let is_kept = |it: &Undecided| self.state.claims.left_cancels.contains_key(&it.job);
+        cancels.is_empty() && lapsed.is_empty() && unrecorded.iter().all(is_kept)
+    }
+
+    /// The members could otherwise not change for as long as the coordinator is off.
+    fn keep_parked_cancels(&mut self) -> Result {
+        for at in 0..self.left.unrecorded.len() {
+            if let Undecided { item, job, wish: Wish::Cancel(request), .. } =
+                &self.left.unrecorded[at]
+                && !self.state.claims.left_cancels.contains_key(job)
+                && self.is_parked_for_long(*job)
+                && self.can_record()
+            {
+                let Open { user, mailbox, .. } = self.left.items[item];
+                let cancel = LeftCancel { user, mailbox, request: request.clone() };
+                self.record(Record::Claims(claims::Record::LeftCancel(*job, Some(cancel.into()))))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each counts as one more item, under its job's ID.
+    fn open_kept_cancels(&mut self) -> Result {
+        let kept = self.state.claims.left_cancels.iter().map(|(job, it)| (Hash(job.0), it));
+        let unopened = kept.filter(|(id, _)| !self.left.items.contains_key(id));
+        for (id, cancel) in Vec::from_iter(unopened.map(|(id, it)| (id, it.clone()))) {
+            let LeftCancel { user, mailbox, request } = *cancel;
+            if !self.open_wishes(id, user, mailbox, [Wish::Cancel(request)]) {
+                self.close_left(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn close_left(&mut self, id: Hash) -> Result {
+        self.left.items.remove(&id);
+        if self.state.claims.left_cancels.contains_key(&JobId(id.0)) {
+            return self.record(Record::Claims(claims::Record::LeftCancel(JobId(id.0), None)));
+        }
+        self.after_commit(Step::DropLeft(id));
+        Ok(())
+    }
+
     fn open_left(&mut self, item: &Item) {
         let (id, user) = (item.id(), item.user);
         if self.left.items.contains_key(&id) {
             return;
         }
         let letter = self.state.has_had_grant(user.address()).then(|| item.open(&self.identity));
-        let Some(letter) = letter.flatten() else { return self.journal.drop_left(id) };
+        if !letter.flatten().is_some_and(|it| self.open_wishes(id, user, it.mailbox, it.wishes)) {
+            self.journal.drop_left(id);
+        }
+    }
+
+    /// Returns whether there is anything to decide.
+    fn open_wishes(
+        &mut self,
+        id: Hash,
+        user: KeyProof,
+        mailbox: MailboxKey,
+        wishes: impl IntoIterator<Item = Wish>,
+    ) -> bool {
         let (mut verifier, mut undecided, mut cancels) = (Verifier::new(user), 0, BTreeSet::new());
-        for wish in letter.wishes {
+        for wish in wishes {
             let (job, inputs, key) = match &wish {
                 Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None, None),
                 Wish::Submit(signed) | Wish::Cancel(signed) => {
@@ -219,12 +306,11 @@ impl<D: Disk> Worker<D> {
             undecided += 1;
         }
         if undecided == 0 {
-            return self.journal.drop_left(id);
+            return false;
         }
         let until = self.now.tick + 2 * Duration::from_millis(MAX_LIFETIME_MS);
-        self.left
-            .items
-            .insert(id, Open { user, mailbox: letter.mailbox, undecided, cancels, until });
+        self.left.items.insert(id, Open { user, mailbox, undecided, cancels, until });
+        true
     }
 
     /// Whether it is a cancel by key that cannot spend its key, and has no job to cancel yet.
@@ -287,8 +373,7 @@ impl<D: Disk> Worker<D> {
         let open = self.left.items.get_mut(&id).expect("it has an undecided wish");
         open.undecided -= 1;
         if open.undecided == 0 {
-            self.left.items.remove(&id);
-            self.after_commit(Step::DropLeft(id));
+            self.close_left(id)?;
         }
         Ok(())
     }

@@ -118,6 +118,7 @@ pub enum Subject {
     Doubt(Family),
     Uploaded,
     Rival(JobId),
+    LeftCancel(JobId),
     Coordinator(Address, crate::coordinator::Subject),
     Cancel(JobId),
     Leads,
@@ -210,6 +211,8 @@ impl State {
                 self.claims.apply(record);
                 if let claims::Record::Settled(key) = record {
                     self.homes.remove(&Subject::Doubt(*key));
+                } else if let claims::Record::LeftCancel(job, None) = record {
+                    self.homes.remove(&Subject::LeftCancel(*job));
                 }
             }
             Record::Coordinator(fleet, it) => self.books.entry(*fleet).or_default().apply(it),
@@ -245,6 +248,10 @@ impl State {
             Subject::Rival(job) => {
                 self.jobs.get(&job).filter(|known| !known.phase.is_final())?;
                 Some(Record::Claims(claims::Record::Rival(job, *self.claims.rivals.get(&job)?)))
+            }
+            Subject::LeftCancel(job) => {
+                let cancel = self.claims.left_cancels.get(&job)?.clone();
+                Some(Record::Claims(claims::Record::LeftCancel(job, Some(cancel))))
             }
             Subject::Uploaded => {
                 Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
@@ -461,6 +468,9 @@ impl Subject {
             Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
+            Record::Claims(claims::Record::LeftCancel(job, Some(_))) => {
+                Some(Self::LeftCancel(*job))
+            }
             Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),

@@ -100,7 +100,13 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// What holds up such jobs, if there are any.
+    /// Whether the request waits for the coordinator, and that may last.
+    pub(in crate::machine) fn is_parked_for_long(&self, job: JobId) -> bool {
+        let claims = self.claims.as_ref().filter(|it| it.parked.user_of(job).is_some());
+        claims.is_some_and(|it| it.lasting_wait(self.now.tick).is_some())
+    }
+
+    /// What holds up parked requests and withheld outcomes, if there are any.
     pub(in crate::machine) fn awaited_claims(&self) -> Option<String> {
         let claims = self.claims.as_ref()?;
         let has_any = !(claims.parked.is_empty() && claims.withheld_jobs.is_empty());
