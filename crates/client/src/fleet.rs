@@ -189,11 +189,17 @@ impl Fleet {
             }
             read => read?,
         }
-        if self.replica.is_stored() && self.is_admin() {
+        if self.replica.is_stored() && self.is_admin() && !self.owes_confirmation() {
             Ok(())
         } else {
             self.publish(|_| Ok(())).await
         }
+    }
+
+    /// Whether the coordinator waits for this identity's next edit.
+    pub(crate) fn owes_confirmation(&self) -> bool {
+        let is_founder = self.is_admin() && self.roster().is_founder(self.home.address());
+        is_founder && self.roster().unconfirmed_host().is_some()
     }
 
     pub(crate) async fn read(&mut self, patience: Duration) -> Result<()> {

@@ -57,6 +57,8 @@ class Site:
             site.workers[worker] = sealrun("worker", "init", "--dir", place, *options)
             with (place / "worker.toml").open("a") as config:
                 config.write(f"\n{settings}\n{tasks(counter)}")
+        if fleet:
+            sealrun("fleet", "people", home=owner)  # The founder confirms the coordinator.
         (folder / "site.json").write_text(
             json.dumps({"link": link, "users": site.users, "workers": site.workers, "fleet": site.fleet})
         )

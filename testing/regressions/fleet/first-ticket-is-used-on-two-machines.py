@@ -34,4 +34,19 @@ def case_only_one_of_them_gives_out_keys():
             rig.cli("fleet", "status", ok=False)
 
 
+def case_a_reagent_says_that_it_waits_for_the_founder():
+    with Rig() as rig:
+        set_up(rig, "seq", first_ticket(rig))
+        job = rig.job("run", "seq", *FC1[:-1], "8s", user="bob")
+        need("founder" in str(job["waiting"]), f"the job is {job['state']}: {job['waiting']}")
+        rig.cli("fleet", "people")
+        rig.cli("run", "seq", *FC1, user="bob")
+
+
+def case_a_first_ticket_that_is_issued_again_needs_no_waiver():
+    with Rig() as rig:
+        first_ticket(rig), add_fleet_worker(rig, "seq")
+        rig.cli("run", "seq", *FC1)
+
+
 main(globals())

@@ -21,6 +21,10 @@ impl Client {
         for mut fleet in Fleet::all(self.home())? {
             if let Err(error) = fleet.read(BRIEF_PATIENCE).await {
                 tracing::warn!("{error}");
+            } else if fleet.owes_confirmation()
+                && let Err(error) = fleet.repair().await
+            {
+                tracing::warn!("the fleet's coordinator is not confirmed: {error}");
             }
             self.name_workers(&fleet).await?;
         }
@@ -78,7 +82,7 @@ impl Client {
     /// `None` if the fleet has no coordinator, or that does not answer.
     pub async fn ask_coordinator(&self, fleet: &Fleet, question: Question) -> Option<Answer> {
         let (appointment, _) = fleet.roster().appointment()?;
-        let host = fleet.roster().coordinator()?.address()?;
+        let host = fleet.roster().coordinators_address()?;
         let call = Call { number: Rng::system().u64(), appointment, question };
         let ask = async {
             while self.pin(host).await.is_err() {}

@@ -1,7 +1,7 @@
 //! Who hosts a fleet's coordinator.
 
 use crate::net::{HOUR_MS, Net, User};
-use sealrun_protocol::fleet::{Origin, Roster};
+use sealrun_protocol::fleet::{EditError, Origin, Roster};
 
 fn host(roster: &Roster) -> Option<(&str, Origin)> {
     Some((&roster.coordinator()?.name, roster.appointment()?.1.origin))
@@ -12,13 +12,14 @@ fn enrol(net: &mut Net, admin: &mut User, name: &str) {
 }
 
 #[test]
-fn only_the_first_ticket_makes_a_coordinator_that_waits_for_nobody() {
+fn no_ticket_makes_a_coordinator_that_gives_out_keys() {
     let (mut net, mut ada) = Net::new(1);
     enrol(&mut net, &mut ada, "seq");
     enrol(&mut net, &mut ada, "seq2");
-    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::First)));
+    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Ticket)));
     enrol(&mut net, &mut ada, "seq");
-    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Census)));
+    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Ticket)));
+    assert!(ada.replica.roster().coordinator().unwrap().is_live());
 }
 
 #[test]
@@ -27,7 +28,9 @@ fn another_administrators_ticket_names_no_coordinator() {
     let mut bob = net.add_admin(&mut ada, "bob");
     enrol(&mut net, &mut bob, "seq");
     assert_eq!(host(bob.replica.roster()), None);
-    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", false));
+    let mut edit = bob.replica.edit(bob.identity.clone(), net.now).unwrap();
+    assert_eq!(edit.appoint_coordinator("seq", false), Err(EditError::NeedsFounder));
+    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", true));
     assert_eq!(host(bob.replica.roster()), Some(("seq", Origin::Census)));
 }
 

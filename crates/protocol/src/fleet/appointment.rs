@@ -1,7 +1,7 @@
 //! Which worker hosts a fleet's coordinator. Only an administrator's edit says so.
 
 use super::{Edit, EditError, Fact, FactId, Kind, Roster};
-use crate::coordinator::Round;
+use crate::{Address, coordinator::Round};
 use minicbor::{Decode, Encode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -32,9 +32,12 @@ pub struct Rank {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Origin {
-    /// The fleet has had no worker yet.
+    /// The fleet's first ticket. It gives out no key, since the relay could let two machines use it.
     #[n(0)]
-    First,
+    Ticket,
+    /// The founder has seen this machine use that ticket. No key has been given out before.
+    #[n(3)]
+    First(#[n(0)] Address),
     /// From the host of this appointment, which hands them over once.
     #[n(1)]
     Move(#[n(0)] FactId),
@@ -60,6 +63,33 @@ impl Roster {
     pub fn coordinator(&self) -> Option<&super::Party> {
         self.party(self.appointment()?.1.host)
     }
+
+    /// `None` while only a ticket is appointed.
+    pub fn coordinators_address(&self) -> Option<Address> {
+        match self.appointment()?.1.origin {
+            Origin::Ticket => None,
+            Origin::First(machine) => Some(machine),
+            Origin::Move(_) | Origin::Census => self.coordinator()?.address(),
+        }
+    }
+
+    /// The machine that has used the first ticket, until the founder's next edit confirms it.
+    pub fn unconfirmed_host(&self) -> Option<(FactId, Address)> {
+        let (_, Appointment { host, origin, .. }) = self.appointment()?;
+        Some((host, self.party(host)?.address()?)).filter(|_| origin == Origin::Ticket)
+    }
+
+    pub fn is_founder(&self, address: Address) -> bool {
+        let founder = self.founder().and_then(|(id, _)| self.party(id));
+        founder.is_some_and(|it| it.addresses().contains(&address))
+    }
+
+    /// Two censuses learn of each other from a worker that both wait for. The relay can show two
+    /// administrators fleets with none in common, but each of the founder's tickets comes with her earlier ones.
+    fn has_founders_worker(&self) -> bool {
+        let mut joined = self.parties(Kind::Worker).filter(|(_, it)| it.address().is_some());
+        joined.any(|(_, worker)| worker.issuer.is_some_and(|it| self.is_founder(it)))
+    }
 }
 
 impl Edit {
@@ -69,7 +99,14 @@ impl Edit {
         let (host, entry) = live.ok_or_else(|| EditError::Unknown("worker", worker.into()))?;
         let is_there =
             self.roster.coordinator().map(|it| it.keys.last()) == Some(entry.keys.last());
+        let is_founder = self.roster.is_founder(self.signer());
         match self.roster.appointment().filter(|_| !recover) {
+            Some((_, last)) if last.origin == Origin::Ticket && !is_founder => {
+                return Err(EditError::NeedsFounder);
+            }
+            None if !(recover || is_founder || self.roster.has_founders_worker()) => {
+                return Err(EditError::NeedsFounder);
+            }
             Some(_) if is_there => {}
             Some((id, _)) => self.add_appointment(host, Origin::Move(id)),
             None => self.add_appointment(host, Origin::Census),
@@ -95,14 +132,20 @@ impl Edit {
     /// relay could show each of two administrators a fleet with no worker.
     pub(super) fn appoint_if_first(&mut self, host: FactId) {
         let roster = &self.roster;
-        let founder = roster.founder().and_then(|(id, _)| roster.party(id));
-        if founder.is_some_and(|it| it.addresses().contains(&self.signer()))
+        if roster.is_founder(self.signer())
             && roster.parties(Kind::Worker).all(|(_, worker)| worker.address().is_none())
             && roster.coordinator().is_none_or(|worker| !worker.is_live())
         {
-            // The relay may have hidden that an earlier ticket was used.
-            let is_first = roster.parties(Kind::Worker).all(|(id, _)| id == host);
-            self.add_appointment(host, if is_first { Origin::First } else { Origin::Census });
+            self.add_appointment(host, Origin::Ticket);
+        }
+    }
+
+    /// Her home remembers the first use that it is shown, so she confirms only one machine.
+    pub(super) fn confirm_host_if_founder(&mut self) {
+        if let Some((host, machine)) = self.roster.unconfirmed_host()
+            && self.roster.is_founder(self.signer())
+        {
+            self.add_appointment(host, Origin::First(machine));
         }
     }
 
@@ -110,7 +153,9 @@ impl Edit {
     fn add_appointment(&mut self, host: FactId, origin: Origin) {
         let last = self.roster.appointment().map(|(_, it)| it.rank).unwrap_or_default();
         let rank = match origin {
-            Origin::First => last,
+            Origin::Ticket | Origin::First(_) => {
+                Rank { moves: last.moves.saturating_add(1), ..Rank::default() }
+            }
             Origin::Move(_) => Rank { moves: last.moves.saturating_add(1), ..last },
             Origin::Census => {
                 Rank { censuses: last.censuses.saturating_add(1), lot: self.rng.u64(), moves: 0 }

@@ -82,6 +82,11 @@ pub enum EditError {
         "a key that was once removed cannot administer again; run `sealrun rotate-key` with it"
     )]
     RemovedAdmin,
+    #[error(
+        "only the fleet's founder can name its first coordinator, since the relay may be hiding one. \
+         If the founder is gone, and `sealrun fleet status` lists every worker, add --recover"
+    )]
+    NeedsFounder,
     #[error("the roster is full; start a second fleet")]
     Full,
 }

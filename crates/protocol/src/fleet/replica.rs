@@ -166,7 +166,7 @@ impl Replica {
     pub fn edit(&mut self, signer: Arc<Identity>, now: Now) -> Option<Edit> {
         let secret = self.secret.filter(|_| self.roster.is_admin(signer.address()))?;
         let (roster, membership) = (self.roster.clone(), self.membership.clone());
-        Some(Edit {
+        let mut edit = Edit {
             roster,
             membership,
             secret,
@@ -174,7 +174,9 @@ impl Replica {
             signer,
             time_ms: now.wall_ms,
             rng: self.rng.fork(),
-        })
+        };
+        edit.confirm_host_if_founder();
+        Some(edit)
     }
 
     /// Ends once a majority of the mirrors hold the edit, or its signer is found to be removed or

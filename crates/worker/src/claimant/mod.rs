@@ -135,7 +135,7 @@ impl Claimant {
 
     /// Nothing that an earlier coordinator said, or has yet to say, starts a job after this.
     pub fn follow(&mut self, view: Option<&View>) {
-        let next = view.and_then(|view| Some((view.appointment, view.host.address()?)));
+        let next = view.and_then(|view| Some((view.appointment, view.address?)));
         self.ask_soon();
         if mem::replace(&mut self.coordinator, next) == next {
             return;

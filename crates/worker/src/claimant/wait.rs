@@ -9,7 +9,10 @@ pub enum Wait {
         "an administrator to name the fleet's coordinator, with `sealrun fleet coordinator WORKER`"
     )]
     Unnamed,
-    #[error("the fleet's coordinator {0}, which has yet to join the fleet with its ticket")]
+    #[error(
+        "the fleet's coordinator {0}, which has yet to join the fleet with its ticket. If it has, the \
+         fleet's founder should run `sealrun fleet status`, which confirms it"
+    )]
     NotJoined(String),
     #[error("the fleet's coordinator {0}, which does not answer. That worker must be running")]
     Silent(String),

@@ -76,9 +76,7 @@ impl Coordinator {
         }
         let is_admin = view.admins.contains(&caller);
         Some(match (&call.question, cx.office()) {
-            (Question::Fetch(after), _) if view.host.address() == Some(caller) => {
-                hand_over(*after, cx)
-            }
+            (Question::Fetch(after), _) if view.address == Some(caller) => hand_over(*after, cx),
             (Question::Keys(batch), Some(office)) if view.joined.contains_key(&caller) => {
                 self.handle_batch(caller, (call.number, batch), office, cx)
             }

@@ -54,7 +54,7 @@ impl Takeover {
     pub fn poll_records(&mut self, cx: Context, now: Duration) -> Vec<Record> {
         let Context { book, view, .. } = cx;
         self.source.take_if(|(appointment, _)| *appointment != view.appointment);
-        let is_host = view.host.address() == Some(self.identity.address());
+        let is_host = view.address == Some(self.identity.address());
         match cx.office() {
             None if is_host => self.take_office(cx),
             // A host that has been succeeded may have yet to hand over.
@@ -93,7 +93,7 @@ impl Takeover {
         let office = Office {
             appointment: view.appointment,
             round: self.rng.u64(),
-            is_filled: view.origin == Origin::First,
+            is_filled: matches!(view.origin, Origin::First(_)),
             is_census: view.origin == Origin::Census,
             handed_to: None,
         };

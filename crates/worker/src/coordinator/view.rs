@@ -12,6 +12,8 @@ pub struct View {
     pub appointment: FactId,
     pub origin: Origin,
     pub host: Party,
+    /// `None` until the founder has confirmed who used the first ticket.
+    pub address: Option<Address>,
     /// The host that a move begins at.
     pub last_host: Option<Party>,
     /// Every worker that has ever been appointed.
@@ -39,6 +41,7 @@ impl View {
             appointment: id,
             origin: appointment.origin,
             host: host_of(id)?,
+            address: roster.coordinators_address(),
             last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
             hosts: BTreeSet::new(),
             restrictions: roster.restrictions(),

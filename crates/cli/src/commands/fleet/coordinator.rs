@@ -64,6 +64,9 @@ impl Admin<'_> {
     /// Why a command that needs the coordinator has failed.
     pub fn silence(&self) -> String {
         match self.coordinators_name() {
+            Some(name) if self.fleet.roster().unconfirmed_host().is_some() => format!(
+                "the fleet's coordinator {name} waits for the founder to run `sealrun fleet status`"
+            ),
             Some(name) => format!("the fleet's coordinator {name} does not answer"),
             None => "the fleet has no coordinator; see `sealrun fleet coordinator --help`".into(),
         }

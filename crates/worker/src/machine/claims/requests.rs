@@ -44,6 +44,10 @@ impl<D: Disk> Worker<D> {
         cancel: bool,
     ) -> Result {
         self.join_claims()?;
+        // No coordinator can tell this worker that its roster is behind.
+        if self.claims().view.as_ref().is_none_or(|view| view.address.is_none()) {
+            self.read_roster_soon();
+        }
         let (job, now) = (request.job(), self.now.tick);
         let key = request.key.clone().expect("only a key is claimed");
         match self.claims().parked.park(Family::of(&key), caller, request, cancel, now) {

@@ -29,9 +29,13 @@ impl Lab {
     }
 
     pub fn use_ticket(&mut self, at: usize) -> Result<(), Violation> {
+        self.use_ticket_of(at, at)
+    }
+
+    pub fn use_ticket_of(&mut self, named: usize, at: usize) -> Result<(), Violation> {
         let is_new = self.orders.values().all(|order| order.worker != at);
         let succession = if is_new { Succession::to_new_worker } else { Succession::new };
-        let (ticket, world) = (self.fleet.ticket(&name(at)), self.world());
+        let (ticket, world) = (self.fleet.ticket(&name(named)), self.world());
         let succession =
             succession(&Identity::from_seed(ticket.seed), &world.lab.instruments[at].identity);
         world.hand_over(SHARED, &ticket, succession);

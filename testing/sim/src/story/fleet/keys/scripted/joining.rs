@@ -25,6 +25,24 @@ fn a_new_worker_waits_for_the_keys_of_one_that_ran_before_it_joined() -> Told {
     lab.expect_start(key, "it did not run once")
 }
 
+#[test]
+fn a_first_ticket_that_two_machines_use_makes_one_coordinator() -> Told {
+    let mut lab = Lab::apart(0)?;
+    lab.world().found_fleet(ADA, "ada");
+    lab.make_ticket(ADA, 0)?;
+    let past = lab.world().past();
+    lab.use_ticket(0)?;
+    lab.fleet.edit(ADA, |_| Ok(Confirmed::default()))?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.hide_all_since(&past);
+    lab.use_ticket_of(0, 1)?;
+    let job = lab.run(1, key).expect("it has shown a card");
+    lab.idle(60)?;
+    assert!(lab.world().lab.waits[&job].contains("founder"));
+    lab.expect_start(key, "it did not run once")
+}
+
 /// The worker stays paused, so the spend before a start cannot be what ends the job.
 #[test]
 fn a_queued_job_ends_when_its_worker_joins_a_fleet_that_spent_its_key() -> Told {
