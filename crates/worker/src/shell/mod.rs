@@ -4,6 +4,7 @@ mod calls;
 mod control;
 mod effects;
 mod headroom;
+mod joining;
 mod launcher;
 mod metrics;
 mod outputs;
@@ -13,6 +14,7 @@ mod settings;
 mod stopping;
 
 pub use control::admin;
+pub use joining::greet_coordinator;
 pub use launcher::Launcher;
 pub use metrics::serve_metrics;
 pub use restore::recover;

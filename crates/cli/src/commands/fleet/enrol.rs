@@ -36,9 +36,10 @@ pub async fn enrol(
     let new_ca = ca.filter(|ca| link.ca.as_ref() != Some(ca));
     link.ca = new_ca.clone().or(link.ca);
     let (address, worker) = (worker.address(), Arc::new(worker));
-    let used =
-        sealrun_client::use_ticket(&link, &ticket, worker, !sealrun_worker::has_run(dir)).await;
-    used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
+    let has_run = sealrun_worker::has_run(dir);
+    let used = sealrun_client::use_ticket(&link, &ticket, worker.clone(), !has_run).await;
+    let replica =
+        used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
     if let Some(ca) = new_ca {
         admin::set(dir, "ca", ca.display().to_string().into())?;
     }
@@ -48,6 +49,11 @@ pub async fn enrol(
     {
         let why = output::explain(&error);
         output::note(format_args!("it joins at its next start or reload, since {why}"));
+    }
+    if has_run && !sealrun_worker::greet_coordinator(&link, worker, replica.roster()).await {
+        output::note(
+            "the fleet's coordinator does not answer. It waits for this worker's keys once it has read the roster",
+        );
     }
     Ok(address)
 }
