@@ -29,6 +29,7 @@ fn a_new_worker_waits_for_the_keys_of_one_that_ran_before_it_joined() -> Told {
 fn a_first_ticket_that_two_machines_use_makes_one_coordinator() -> Told {
     let mut lab = Lab::apart(0)?;
     lab.world().found_fleet(ADA, "ada");
+    lab.world().fleet.confirmed = Confirmed::default();
     lab.make_ticket(ADA, 0)?;
     let past = lab.world().past();
     lab.use_ticket(0)?;
