@@ -2,8 +2,9 @@
 
 use crate::leader::Leader;
 use crate::log::{Ballot, Change, Id, Log, MIRRORS, Position, Record, Set};
+use crate::search::require;
 use crate::supervisors::Supervisor;
-use crate::world::{Machine, Role, Step, Worker, World, require};
+use crate::world::{Machine, Role, Step, Worker, World};
 use crate::{Flaw, Scenario};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

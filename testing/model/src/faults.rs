@@ -1,7 +1,8 @@
 //! What happens to disks. Crashes are [`Step::Restart`], and lies are in the calls themselves.
 
 use crate::log::{Id, Log};
-use crate::world::{Machine, Mirror, Step, World, require, spend};
+use crate::search::require;
+use crate::world::{Machine, Mirror, Step, World, spend};
 use crate::{Flaw, Scenario};
 
 impl World {

@@ -1,7 +1,8 @@
 //! Committing and changing members, as in the journal's `leader.rs` and `leader/membership.rs`.
 
 use crate::log::{Change, Id, MIRRORS, Manifest, Outcome, Record, Set};
-use crate::world::{Machine, Role, Step, Worker, World, require};
+use crate::search::require;
+use crate::world::{Machine, Role, Step, Worker, World};
 use crate::{Flaw, Scenario};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -23,6 +23,7 @@ pub mod fleet;
 mod leader;
 mod log;
 mod outcomes;
+pub mod search;
 mod supervisors;
 mod symmetry;
 mod world;

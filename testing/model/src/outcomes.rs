@@ -1,7 +1,8 @@
 //! The job's outcome, and the copies that mirrors hand out while the worker is off.
 
 use crate::log::{Id, Outcome, Record};
-use crate::world::{Machine, Mirror, Step, World, require};
+use crate::search::require;
+use crate::world::{Machine, Mirror, Step, World};
 use crate::{Flaw, Scenario};
 
 impl World {

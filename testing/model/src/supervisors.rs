@@ -4,7 +4,8 @@
 //! copy of the disk may use.
 
 use crate::log::{Ballot, Outcome, Record};
-use crate::world::{Machine, Step, Worker, World, require};
+use crate::search::require;
+use crate::world::{Machine, Step, Worker, World};
 use crate::{Flaw, Scenario};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

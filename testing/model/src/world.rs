@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::candidate::Candidate;
 use crate::leader::Leader;
 use crate::log::{Ballot, Entry, Id, Log, MIRRORS, Manifest, Outcome, Position, Record, Set};
+use crate::search::require;
 use crate::supervisors::Supervisor;
 use crate::{Flaw, Scenario};
 
@@ -152,11 +153,6 @@ pub(crate) struct Budget {
     pub compactions: u8,
     pub wipes: u8,
     pub mirror_rollbacks: u8,
-}
-
-/// For use with `?`.
-pub(crate) fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
 }
 
 pub(crate) fn spend(budget: &mut u8) -> Option<()> {

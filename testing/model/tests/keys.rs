@@ -3,8 +3,8 @@
 use sealrun_model::fleet::{
     STARTS_ONCE,
     keys::{Flaw, Flaw::*, NO_ORPHAN, STAYS_OUT, Scenario},
-    prove, violation,
 };
+use sealrun_model::search::{prove, violation};
 
 fn only_the_flaws_break(promise: &'static str, flaws: &[Flaw], scenario: Scenario) {
     for &flaw in flaws {

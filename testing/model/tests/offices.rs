@@ -3,8 +3,8 @@
 use sealrun_model::fleet::{
     STARTS_ONCE,
     offices::{Flaw, Flaw::*, Scenario},
-    prove, violation,
 };
+use sealrun_model::search::{prove, violation};
 
 fn lying(appointments: usize) -> Scenario {
     Scenario { appointments, lies: true, ..Scenario::default() }
