@@ -1,8 +1,8 @@
 # Handing a log to new mirrors without its worker
 
 **This is a design, and none of it is in the product.** Members still change by the worker's
-[three manifests](../docs/spec/journal.md#members). The rules below were searched in a small model of their own. The
-sections after them come from reading the code, and nothing there has been run.
+[three manifests](../docs/spec/journal.md#members). [Two models](handover-model.md) search the rules below, but for those
+about liars and seekers, which had only small prototypes. The sections after them come from reading the code.
 
 ## The problem
 
@@ -70,9 +70,9 @@ half gains nothing by itself.
    the handovers made in that state, and the manifest holds the count that the worker has acted on.
 8. **Rule 2 is stricter than today.** With one member silent and another rebooted, there is no quorum. Today a running
    worker then replaces the silent one, and pauses reagents. To keep that, `Level`, `awaited` and `unheard` stay for the
-   worker's own starts, and such a replacement takes the path of a [lost quorum](../docs/spec/journal.md#a-lost-quorum).
-   There the worker signs a new **root**, a set that overrides every chain of an earlier one. A root that races a handover
-   is the riskiest part of this design.
+   worker's own starts, and a leader's ballot [counts the member that doubts](handover-model.md#what-the-searches-added-to-the-rules).
+   After a [lost quorum](../docs/spec/journal.md#a-lost-quorum) the worker signs a new **root**, a set that overrides every
+   chain of an earlier one. A root that races a handover is not modelled, and is the riskiest part of this design.
 9. **A running worker goes first.** A seal stops its commits. So mirrors act alone only for a worker that they have not
    heard for a while, and every proposer copies the bulk before it seals.
 
@@ -100,7 +100,7 @@ An **acceptor** is a mirror's state for one log. It is stored as a record, outli
 
 | State | Serves | Leaves it by |
 |---|---|---|
-| Filled | Nothing but the handover's messages | A handover, which opens it if that names its boot, and otherwise frees the copy |
+| Filled | Nothing but the handover's messages | A handover. That opens it if it is a member, doubting unless its boot is named, and otherwise frees the copy. |
 | Open | Everything, for calls that name its set | A seal, or a later chain |
 | Sealed | The handover's messages, and the reads of a fill or of the worker | A handover or a later root |
 | Former | The chain, and its blobs until the members have them | A fill |

@@ -20,6 +20,7 @@
 mod candidate;
 mod faults;
 pub mod fleet;
+pub mod handover;
 mod leader;
 mod log;
 mod outcomes;

@@ -207,8 +207,24 @@ impl Set {
         Self(self.0 | other.0)
     }
 
-    pub fn ids(self) -> impl Iterator<Item = Id> {
-        Id::all().filter(move |&id| self.has(id))
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn ids(mut self) -> impl Iterator<Item = Id> {
+        std::iter::from_fn(move || {
+            let first = (self.0 != 0).then(|| Id(self.0.trailing_zeros() as usize))?;
+            self.set(first, false);
+            Some(first)
+        })
     }
 
     pub fn has_majority(self, counts: impl Fn(Id) -> bool) -> bool {

@@ -1,0 +1,8 @@
+//! Exhaustive models of a handover, by which a journal moves from one set of mirrors to the next.
+//! The product has none yet: these check the design in `journal/handovers.md`.
+//!
+//! [`ballots`] has the agreement on the next set, beside workers that bid and commit. [`holdings`]
+//! takes that agreement as given, and has all else that members hold for a worker.
+
+pub mod ballots;
+pub mod holdings;
