@@ -1,31 +1,10 @@
 """The host does each chore as soon as any node gives the all-clear, while a worker is off. When none does, the host has the
 workers run that `relay status` names. In the end the worker's own disk fails, which is the one fault that must be borne."""
 
+from chores import SIZES, site, status
 from steps import *
 
-SIZES = {"FC0": 4096, "FC1": 50_000, "FC2": 400_000, "FC3": 3_000_000}
 QUEUE = ["Q0", "Q1"]
-
-
-@contextlib.contextmanager
-def site(spare_nodes=0):
-    secret = Path(tempfile.mkdtemp()) / "secret"
-    subprocess.run([BINARY, "relay", "secret", secret], check=True, capture_output=True)
-    with Rig(relays=3, relay_flags=["--cluster-secret", secret]) as rig:
-        rig.spare_ports = [free_port() for _ in range(spare_nodes)]
-        token = rig.cli("relay", "token", "create", "--dir", rig.dir / "relay0", "ox").stdout.strip()
-        spares = [f"--relay=ws://127.0.0.1:{port}" for port in rig.spare_ports]
-        flags = [*rig.relay_flags(None), *spares, "--token", token]
-        rig.relay_flags = lambda _: flags
-        rig.add_worker("w", rig.add_user())
-        rig.cli("run", "w", "reagent", "tag=warm", "--key", "warm")
-        second_machine(rig)
-        until(lambda: all(status(rig, node)["may_lose_a_disk"] for node in range(3)), "the first all-clear")
-        yield rig
-
-
-def status(rig, node):
-    return rig.job("relay", "status", "--dir", rig.dir / f"relay{node}")
 
 
 def work_and_switch_off(rig):
