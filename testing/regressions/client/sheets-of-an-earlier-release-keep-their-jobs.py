@@ -45,6 +45,16 @@ def case_unchanged_sheets_resume():
         need(rig.starts() == before, f"these ran again: {dict(rig.starts() - before)}")
 
 
+def case_rows_that_were_sent_in_turn_keep_the_jobs_of_again():
+    with old_lab() as rig:
+        sheet = plate(rig, "large", [f"r{row}" for row in range(60)], padding=200_000)
+        rig.cli("batch", sheet)
+        latest = jobs(rig.cli("batch", sheet, "--again"))
+        upgrade(rig)
+        got = jobs(rig.cli("batch", sheet, "--resume"))
+        need(got == latest, f"{len(set(got) - set(latest))} rows did not get their latest jobs")
+
+
 def case_a_new_sheet_does_not_get_an_old_control():
     with old_lab() as rig:
         rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,blank"]))

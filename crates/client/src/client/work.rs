@@ -143,14 +143,16 @@ impl Transaction<'_> {
                     {
                         let Ok(request) = codec::decode::<Request>(&signed.body) else { continue };
                         keys.extend(request.key.clone().map(|key| (job, key)));
+                        let group_ms = Some(made_ms).filter(|_| !is_sent_alone(&request));
                         let Some(row) = past_row(request, intent, &workers, &keys) else {
                             continue;
                         };
-                        match groups.last_mut().filter(|_| last_ms == Some(made_ms)) {
+                        match groups.last_mut().filter(|_| last_ms.is_some() && last_ms == group_ms)
+                        {
                             Some(group) => group.push(row),
                             None => groups.push(vec![row]),
                         }
-                        last_ms = Some(made_ms);
+                        last_ms = group_ms;
                     }
                     _ => {}
                 }
@@ -158,6 +160,12 @@ impl Transaction<'_> {
         }
         Ok(groups)
     }
+}
+
+/// Rows may be sent in turn if they have uploads or sources. Those that chance to be saved together are
+/// no sheet of their own, and taking them for one would hide that `--again` has replaced them.
+fn is_sent_alone(request: &Request) -> bool {
+    matches!(request.inputs, Some(Payload::Blob(_))) || request.sources.is_some()
 }
 
 fn past_row(
