@@ -55,6 +55,18 @@ def case_rows_that_were_sent_in_turn_keep_the_jobs_of_again():
         need(got == latest, f"{len(set(got) - set(latest))} rows did not get their latest jobs")
 
 
+def case_sources_are_known_however_they_are_named():
+    with old_lab() as rig:
+        rig.cli("run", "w", "reagent", "tag=FC1", "--key", "FC1")
+        ids = [rig.job("run", "w", "spend", f"tag={key}", "--key", key)["job"] for key in "aAbB"]
+        rows = [f"w,use,sealrun://w/{job}/stdout" for job in ("a", "A", "fc1", *ids[2:])]
+        first = jobs(rig.cli("batch", rig.sheet(["worker,task,reads", *rows])))
+        upgrade(rig)
+        for step in -1, 1:
+            got = jobs(rig.cli("batch", rig.sheet(["worker,task,reads", *rows[::step]])))
+            need(got == first[::step], f"{len(set(got) - set(first))} rows ran again")
+
+
 def case_a_new_sheet_does_not_get_an_old_control():
     with old_lab() as rig:
         rig.cli("batch", rig.sheet(["worker,task,tag", "w,spend,blank"]))

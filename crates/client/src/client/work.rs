@@ -29,15 +29,18 @@ pub struct Work {
     pub meaning: Hash,
     /// Its input files: alone, and with the execute bits that the first releases counted.
     pub contents: [Hash; 2],
-    /// The files that it takes from other jobs.
+    /// The files that it takes from other jobs, by the keys or IDs that it gives for those.
     pub sources: Hash,
+    /// The same by their keys in any letter case, which different jobs can share.
+    like_sources: Option<Hash>,
 }
 
 /// A request of this home that may have been a row of a sheet.
 pub enum PastRow {
     Keyed(Address, String),
-    /// With its [intent](Spec::intent).
-    Keyless(Hash, Work),
+    /// With its [intent](Spec::intent). A request does not say how its row named its sources, so
+    /// there is a work for each way, the most exact first.
+    Keyless(Hash, Vec<Work>),
 }
 
 /// By parameter: a worker, the key of one of its jobs or else the ID, and a path in the result.
@@ -58,13 +61,23 @@ impl Work {
             meaning: of("sealrun/1/work/meant", address, &param::canonical(infos, params)),
             contents: Default::default(),
             sources: digest(&Sources::new()),
+            like_sources: None,
         }
+    }
+
+    /// The same work however its sources are named, if it has any.
+    pub fn loosely(self) -> Option<Self> {
+        Some(Self { sources: self.like_sources?, ..self })
     }
 
     fn in_book(book: &Book, name: &str, draft: &Draft, sources: &Sources) -> Self {
         let task = || book.worker(draft.worker)?.task(draft.action.task()?);
-        let sources = digest(sources);
-        Self { sources, ..Self::new(name, draft, task().map_or(&[], |it| &it.params)) }
+        let (sources, like_sources) = (digest(sources), like_digest(sources));
+        Self {
+            sources,
+            like_sources,
+            ..Self::new(name, draft, task().map_or(&[], |it| &it.params))
+        }
     }
 }
 
@@ -81,13 +94,15 @@ impl Client {
             let worker = self.find_worker(&name).await.map_err(Error::at_index(index))?;
             let Outline { draft, files, urls } =
                 self.outline(worker, spec).map_err(Error::at_index(index))?;
-            let mut sources = Sources::new();
+            let (mut sources, mut by_key) = (Sources::new(), Sources::new());
             for (param, url) in urls {
                 let lender = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
-                let key = self.key_of(&url.job).await?.unwrap_or(url.job);
-                sources.insert(param, (lender, form(&key, Case::Folded), url.path));
+                let key = self.key_of(&url.job).await?.unwrap_or(url.job.clone());
+                by_key.insert(param.clone(), (lender, key, url.path.clone()));
+                sources.insert(param, (lender, url.job, url.path));
             }
-            works.push(Some(Work::in_book(self.state().core.book(), &name, &draft, &sources)));
+            let work = Work::in_book(self.state().core.book(), &name, &draft, &sources);
+            works.push(Some(Work { like_sources: like_digest(&by_key), ..work }));
             if !files.is_empty() {
                 takers.entry(files).or_default().push(index);
             }
@@ -176,21 +191,36 @@ fn past_row(
 ) -> Option<PastRow> {
     let Request { worker, action, params, key, inputs, plain_inputs, sources, .. } = request;
     let Some(intent) = intent else { return Some(PastRow::Keyed(worker, key?)) };
-    let mut named = Sources::new();
+    let (mut by_key, mut by_id) = (Sources::new(), Sources::new());
     for source in sources.into_iter().flatten() {
-        let key = form(keys.get(&source.job).unwrap_or(&source.job.to_string()), Case::Folded);
+        let id = source.job.to_string();
+        let key = keys.get(&source.job).unwrap_or(&id);
         for (param, path) in source.files {
-            named.insert(param, (source.worker, key.clone(), path));
+            by_key.insert(param.clone(), (source.worker, key.clone(), path.clone()));
+            by_id.insert(param, (source.worker, id.clone(), path));
         }
     }
     let own = || [inputs.as_ref().map(Payload::content).unwrap_or_default(); 2];
     let draft = Draft { params, ..Draft::new(worker, action) };
-    let work = Work::in_book(book, &book.name_of(worker), &draft, &named);
-    Some(PastRow::Keyless(intent, Work { contents: plain_inputs.unwrap_or_else(own), ..work }))
+    let work = Work::in_book(book, &book.name_of(worker), &draft, &by_key);
+    let work = Work { contents: plain_inputs.unwrap_or_else(own), ..work };
+    let others = work.loosely().map(|loose| [Work { sources: digest(&by_id), ..work }, loose]);
+    Some(PastRow::Keyless(intent, [work].into_iter().chain(others.into_iter().flatten()).collect()))
 }
 
 fn digest(sources: &Sources) -> Hash {
-    Hash::labelled("sealrun/1/work/sources", &[&bare(sources)])
+    Hash::labelled("sealrun/1/work/sources", &[&in_form(sources, Case::Kept)])
+}
+
+fn like_digest(sources: &Sources) -> Option<Hash> {
+    (!sources.is_empty())
+        .then(|| Hash::labelled("sealrun/1/work/like", &[&in_form(sources, Case::Folded)]))
+}
+
+fn in_form(sources: &Sources, case: Case) -> Vec<u8> {
+    let mut sources = sources.clone();
+    sources.values_mut().for_each(|(_, job, _)| *job = form(job, case));
+    bare(&sources)
 }
 
 fn bare(value: &impl minicbor::Encode<()>) -> Vec<u8> {

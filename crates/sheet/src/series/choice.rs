@@ -50,8 +50,12 @@ impl Rows {
             let group = *rows.by_name.entry(meaning).or_insert(rows.groups.len());
             rows.groups.resize_with(rows.groups.len().max(group + 1), Vec::new);
             rows.groups[group].push(index);
-            let ways = work.spellings.into_iter().chain([job.cells, work.meaning]);
-            rows.by_name.extend(ways.flat_map(|way| names(way, work)).map(|name| (name, group)));
+            // Only imported runs have loose names.
+            for work in [*work].iter().chain(&work.loosely()) {
+                let ways = work.spellings.into_iter().chain([job.cells, work.meaning]);
+                rows.by_name
+                    .extend(ways.flat_map(|way| names(way, work)).map(|name| (name, group)));
+            }
             rows.count += 1;
         }
         rows.count += rows.keys.len();

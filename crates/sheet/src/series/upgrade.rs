@@ -33,15 +33,16 @@ pub fn runs(past: Vec<Vec<PastRow>>) -> Vec<Run> {
         for row in group {
             match row {
                 PastRow::Keyed(worker, key) => _ = run.keys.insert(key_name(worker, &key)),
-                PastRow::Keyless(intent, work) if intents.insert(intent) => {
-                    let ran = Ran::new(intent, &work);
+                PastRow::Keyless(intent, works) if intents.insert(intent) => {
+                    let names = |work| Ran::new(intent, work).spelt(work, None).names;
+                    let ran = Ran { intent, names: works.iter().flat_map(names).collect() };
                     let number = *above.entry(ran.names[0]).and_modify(|it| *it += 1).or_insert(0);
                     if let Some((at, job)) =
                         lasts.insert((ran.names[0], number), (runs.len(), intent))
                     {
                         shared.entry(at).or_default().push(job);
                     }
-                    run.rows.push(ran.spelt(&work, None));
+                    run.rows.push(ran);
                 }
                 // It follows a request that was refused.
                 PastRow::Keyless(..) => {}
