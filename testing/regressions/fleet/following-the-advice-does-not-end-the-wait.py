@@ -13,6 +13,7 @@ def waits_for(rig, name):
     rig.spawn("run", "run", "seq2", *FC1[:-1], "120s")
     waiting = lambda: str(rig.job("status", "seq2/FC1").get("waiting"))
     until(lambda: "coordinator hub" in waiting(), "a status that names the coordinator")
+    rig.cli("run", "seq2", "spend", "tag=no-reagent", "--wait", "60s")
     need(not rig.starts()["FC1"], f"a reagent started without the keys of {name}")
 
 

@@ -116,6 +116,7 @@ fn earlier_marks_are_raised_at_opening_and_later_ones_stop_the_worker() {
     };
     assert!(matches!(open_from(1), (None, 5, 7)));
     assert!(matches!(open_from(2), (None, 5, 7)));
+    assert!(matches!(open_from(4), (None, 5, 7)));
     assert!(matches!(open_from(6), (Some(Error::Version(6)), 6, 7)));
 }
 

@@ -241,6 +241,21 @@ mod tests {
     }
 
     #[test]
+    fn millions_of_freed_keys_leave_nothing_to_keep_or_to_search() {
+        let (mut rng, mut book) = (Rng::seeded(1), Book::default());
+        for _ in 0..512 {
+            let worker = Address(rng.bytes());
+            let names = Vec::from_iter((0..8192).map(|_| KeyName(rng.bytes())));
+            let claims = Claims { worker, claim: Claim::Held, names: names.clone() };
+            book.apply(&Record::Claims(claims.clone()));
+            assert_eq!(book.held_by(worker).count(), names.len());
+            book.apply(&Record::Free(worker, names));
+            assert!(book.claims.is_empty() && book.held.is_empty());
+            assert!(book.still_standing(claims).is_none());
+        }
+    }
+
+    #[test]
     fn pages_hold_every_claim_although_several_workers_share_each_name() {
         let mut rng = Rng::seeded(1);
         let names = Vec::from_iter((0..MAX_NAMES).map(|_| KeyName(rng.bytes())));
