@@ -35,12 +35,14 @@ successors, and one more ballot must always be able to finish. Faults wait for t
 | 2 | 2 | ABC, BCD | None | 7,963,780 |
 | 1 | 2 | ABC, BCD | One: any lost, or A or B restored | 19,558,055 |
 
-CI leaves out the last five. The last count is exactly that of the prototype from which this model was written.
+CI leaves out the larger searches, which are all those above a million states and a few more, and nine flaws with them.
+The last count is exactly that of the prototype from which this model was written.
 
 ## Holdings
 
 The second model takes one history and one successor as given. It has a result and its witness, a deletion, a revocation,
-a left request or cancel, and a reader. Each search replaces none, one, two and all three of the members.
+a left request or cancel, and a reader. Each search replaces none, one, two and all three of the members. CI leaves out
+the last of those.
 
 | Promise | States, with all three replaced |
 |---|---|
@@ -82,4 +84,4 @@ restore together were too many states for the prototype, and were not tried here
 Most searches begin with a leader, which spares the first election. That hid two flaws, which need two terms in the new
 set, so their searches begin without one. A first version of the holdings looked for each flaw under every target in
 turn. It searched whole spaces in which the flaw does no harm, and did not finish in 100 s. Each flaw now names its
-target. The routine searches of both models took 200 s of CPU together, and 70 s on six threads of a busy machine.
+target. The routine searches of both models took 43 s of CPU together.

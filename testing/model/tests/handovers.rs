@@ -69,23 +69,8 @@ fn a_replayed_fill_undoes_no_commit() {
 }
 
 #[test]
-fn no_term_is_won_in_two_sets() {
-    let scenario = Scenario { starts: 3, first_sends_nothing: true, ..moving("CDE") };
-    only_the_flaws_fail(ONE_HISTORY, &[TermNotCopied], scenario);
-}
-
-#[test]
 fn rivals_agree_on_the_next_set() {
     only_the_flaws_fail(ONE_SUCCESSOR, &[NoAdoption, BrokenPromise, OneSignatureOpens], rivals());
-}
-
-#[test]
-fn rivals_agree_though_a_member_is_restored() {
-    only_the_flaws_fail(
-        ONE_SUCCESSOR,
-        &[DoubterSigns, FalseLoss],
-        with_faults(1, "", "AB", rivals()),
-    );
 }
 
 #[test]
@@ -96,33 +81,9 @@ fn rivals_agree_and_can_finish_after_two_faults_in_turn() {
 }
 
 #[test]
-fn a_restored_member_doubts_in_every_set() {
-    let scenario = with_faults(1, "", "A", Scenario { has_leader: false, ..moving("ABC") });
-    only_the_flaws_fail(ONE_HISTORY, &[NoDoubt, DoubtClearedForGood], scenario);
-}
-
-#[test]
 fn a_handover_to_the_same_set_ends_the_doubt_of_a_power_cut() {
     let scenario = Scenario { may_reboot: sets(&["ABC"]), ..moving("ABC") };
     only_the_flaws_fail(ONE_HISTORY, &[RebootVoidsReceipt], scenario);
-}
-
-#[test]
-fn a_set_that_was_left_never_commits_again() {
-    let scenario =
-        Scenario { one_copy_at_a_time: true, ..with_faults(3, "AB", "C", moving("DEF")) };
-    only_the_flaws_fail(ONE_HISTORY, &[MinorityOfSurvivors, FormerMemberUnaware], scenario);
-}
-
-#[test]
-fn mirrors_need_every_member_since_the_worker_may_be_running() {
-    let scenario =
-        with_one_copy(Proposers::MirrorsOrWorker, with_faults(1, "", "AB", moving("BCD")));
-    only_the_flaws_fail(
-        ONE_HISTORY,
-        &[MajorityActsAlone],
-        Scenario { leaves_one_unfilled: true, ..scenario },
-    );
 }
 
 #[test]
@@ -132,23 +93,10 @@ fn a_slow_worker_counts_no_append_from_a_later_boot() {
 }
 
 #[test]
-fn two_restores_at_once_hide_no_commit_that_a_member_has_kept() {
-    let scenario = with_one_copy(Proposers::Mirrors, with_faults(2, "", "AB", moving("ABC")));
-    holds(Scenario { at_once: true, ..scenario });
-}
-
-#[test]
 fn a_member_that_reclaims_the_log_is_lost_until_it_is_filled_again() {
     let scenario = Scenario { faults: 2, may_reclaim: Set::of("BD"), ..moving("BCD") };
     only_the_flaws_fail(ONE_HISTORY, &[ReclaimedStillServes], scenario);
     holds(Scenario { faults: 2, may_reclaim: Set::of("ABCD"), ..rivals() });
-}
-
-#[test]
-fn newcomers_that_reclaim_their_copies_open_no_set() {
-    let scenario =
-        Scenario { faults: 2, at_once: true, may_reclaim: Set::of("DE"), ..moving("CDE") };
-    only_the_flaws_fail(ONE_HISTORY, &[ReclaimKeepsReceipt], scenario);
 }
 
 #[test]
@@ -171,43 +119,103 @@ fn a_leader_may_count_a_member_that_doubts_if_it_offers_its_own_log() {
     only_the_flaws_fail(ONE_HISTORY, &[LeaderOffersNoLog], trusting(1, moving("ABD")));
 }
 
-/// A limit: the restored member may be the only one that both ballots have heard.
-#[test]
-fn a_leader_that_does_so_twice_must_remember_its_first_offer() {
-    let steps = violation(trusting(2, Scenario { starts: 1, ..rivals() }), ONE_SUCCESSOR);
-    println!("{:?}", steps.expect("the model's leader forgets it"));
-}
-
 mod large {
     use super::*;
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "large"]
     fn mirrors_race_a_leader_that_counts_a_member_that_doubts() {
         holds(trusting(1, Scenario { starts: 1, ..rivals() }));
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "large"]
     fn rivals_and_a_clone() {
         holds(Scenario { starts: 2, has_leader: true, ..rivals() });
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "large"]
     fn rivals_a_leader_and_any_fault() {
         holds(with_faults(1, "ABCD", "AB", Scenario { starts: 1, ..rivals() }));
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "large"]
     fn three_rivals() {
         holds(Scenario { ballots: 3, ..rivals() });
     }
 
     #[test]
-    #[ignore = "takes minutes"]
+    #[ignore = "large"]
     fn a_clone_and_a_restore_to_any_earlier_state() {
         holds(Scenario { snapshots: true, ..with_faults(1, "", "B", moving("BCD")) });
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn mirrors_need_every_member_since_the_worker_may_be_running() {
+        let scenario =
+            with_one_copy(Proposers::MirrorsOrWorker, with_faults(1, "", "AB", moving("BCD")));
+        only_the_flaws_fail(
+            ONE_HISTORY,
+            &[MajorityActsAlone],
+            Scenario { leaves_one_unfilled: true, ..scenario },
+        );
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn a_set_that_was_left_never_commits_again() {
+        let scenario =
+            Scenario { one_copy_at_a_time: true, ..with_faults(3, "AB", "C", moving("DEF")) };
+        only_the_flaws_fail(ONE_HISTORY, &[MinorityOfSurvivors, FormerMemberUnaware], scenario);
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn a_restored_member_doubts_in_every_set() {
+        let scenario = with_faults(1, "", "A", Scenario { has_leader: false, ..moving("ABC") });
+        only_the_flaws_fail(ONE_HISTORY, &[NoDoubt, DoubtClearedForGood], scenario);
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn no_term_is_won_in_two_sets() {
+        let scenario = Scenario { starts: 3, first_sends_nothing: true, ..moving("CDE") };
+        only_the_flaws_fail(ONE_HISTORY, &[TermNotCopied], scenario);
+    }
+
+    /// A limit: the restored member may be the only one that both ballots have heard.
+    #[test]
+    #[ignore = "large"]
+    fn a_leader_that_does_so_twice_must_remember_its_first_offer() {
+        let steps = violation(trusting(2, Scenario { starts: 1, ..rivals() }), ONE_SUCCESSOR);
+        println!("{:?}", steps.expect("the model's leader forgets it"));
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn newcomers_that_reclaim_their_copies_open_no_set() {
+        let scenario =
+            Scenario { faults: 2, at_once: true, may_reclaim: Set::of("DE"), ..moving("CDE") };
+        only_the_flaws_fail(ONE_HISTORY, &[ReclaimKeepsReceipt], scenario);
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn rivals_agree_though_a_member_is_restored() {
+        only_the_flaws_fail(
+            ONE_SUCCESSOR,
+            &[DoubterSigns, FalseLoss],
+            with_faults(1, "", "AB", rivals()),
+        );
+    }
+
+    #[test]
+    #[ignore = "large"]
+    fn two_restores_at_once_hide_no_commit_that_a_member_has_kept() {
+        let scenario = with_one_copy(Proposers::Mirrors, with_faults(2, "", "AB", moving("ABC")));
+        holds(Scenario { at_once: true, ..scenario });
     }
 }

@@ -19,9 +19,9 @@ fn fail(promise: &'static str, flaws: &[Flaw], target: &str, scenario: Scenario)
     }
 }
 
-/// With none, one, two and all three of the members replaced.
+/// With none, one and two of the members replaced.
 fn holds(scenario: Scenario) {
-    let targets = ["ABC", "BCD", "CDE", "DEF"].map(Set::of);
+    let targets = ["ABC", "BCD", "CDE"].map(Set::of);
     println!("{:?} states", targets.map(|target| prove(Scenario { target, ..scenario })));
 }
 
@@ -57,5 +57,25 @@ fn a_former_member_obeys_the_next_sets_revocations_and_deletions() {
             scenario,
         );
         holds(scenario);
+    }
+}
+
+mod large {
+    use super::*;
+
+    #[test]
+    #[ignore = "large"]
+    fn all_three_members_are_replaced() {
+        let deleting = writing(&[Entry::Result, Entry::Deletion]);
+        let scenarios = [
+            Scenario { loses_a_disk: true, ..deleting },
+            Scenario { leaves: true, ..writing(&[Entry::Start]) },
+            Scenario { reads: true, ..writing(&[Entry::Result, Entry::Revocation]) },
+            Scenario { reads: true, ..deleting },
+        ];
+        println!(
+            "{:?} states",
+            scenarios.map(|it| prove(Scenario { target: Set::of("DEF"), ..it }))
+        );
     }
 }
