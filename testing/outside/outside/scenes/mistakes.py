@@ -1,6 +1,7 @@
 """Tasks, users and administrators slip. None of it may cost a result, or a key that was not used."""
 
 import json
+import os
 import subprocess
 
 from ..daemon import until
@@ -51,9 +52,26 @@ def stray_output(rig: Rig) -> None:
 def idle_writer(rig: Rig) -> None:
     """Nothing shows that a process which sleeps will not write later."""
     rig.set_up()
-    rig.configure(_shell("sleepy", "echo early >data; (sleep 600; echo late >>data) >/dev/null 2>&1 &"))
-    job = rig.person(OWNER).call("run", "w0", "sleepy", "--wait=90s")
+    os.mkfifo(bell := rig.folder / "bell")
+    script = "echo early >data; (%s; echo late >>data) >/dev/null 2>&1 &"
+    rig.configure(
+        _shell("sleepy", script % f"read -t 600 <>{bell}")
+        + _shell("overdue", script % "sleep 600", 'linger = "2s"\noutputs = ["data"]')
+    )
+    owner = rig.person(OWNER)
+    job = owner.call("run", "w0", "overdue", "--key=overdue", "--wait=90s")
     rig.expect_job(90, "a job fails if such a process is stopped", job, state="failed", files=["data"])
+    rig.expect(90, "its note gives the remedy", "daemons" in (job["note"] or ""), job)
+    rig.expect(90, "what it had written comes back", owner.fetch("w0/overdue")[1] == b"early\n")
+
+    job = owner.call("run", "w0", "sleepy", "--key=sleepy", "--wait=90s")
+    rig.expect_job(90, "with no `linger`, it is waited for", job, state="running")
+    rig.expect(90, "the job's status names it", "bash" in (job["waiting"] or ""), job)
+    with bell.open("r+b", buffering=0) as ring:  # Opened both ways, so as not to wait for a reader.
+        ring.write(b"\n")
+    job, data = owner.fetch("w0/sleepy")
+    rig.expect_job(90, "the job succeeds once it has ended", job, state="succeeded")
+    rig.expect(90, "what it wrote last comes back", data == b"early\nlate\n", data)
 
 
 def stale_homes(rig: Rig) -> None:

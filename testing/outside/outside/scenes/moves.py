@@ -1,10 +1,11 @@
-"""A worker's folder is moved, copied or restored while a task writes into it."""
+"""A worker's folder is moved, copied or restored while a task writes its result."""
 
 import fcntl
+import itertools
 import json
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,6 +48,16 @@ class Run:
     def exit(self) -> None:
         self._let_go(self.tag)
         until(f"{self.tag} to exit", self._is_instrument_free)
+
+    def resume_its_task(self) -> None:
+        """The second job must wait until the owner has seen the first one stop."""
+        until("the worker to serve", self.rig.workers["w0"].is_mirrored)
+        self._user.wait(f"w0/{self.tag}")
+        job = self._user.wait(f"w0/{self._next}", seconds=10)
+        is_held = job["state"] == "accepted" and "resume" in (job["waiting"] or "")
+        self.rig.expect(77, f"{self._next} waits for the worker's owner", is_held, job)
+        until(f"{self.tag} to be killed", self._is_instrument_free)
+        self.rig.must("resume")
 
     def finish(self, must_succeed: bool, must_be_whole: bool = False) -> None:
         rig = self.rig
@@ -110,77 +121,118 @@ def moved_folders(rig: Rig) -> None:
         run.finish(must_succeed=how == "copied", must_be_whole=how == "renamed")
 
 
-def restored_folders(rig: Rig) -> None:
-    """Each backup is from before the job, or from after its first part. It is restored after the second."""
-    _set_up(rig)
-    worker = rig.workers["w0"]
-    backup = worker.folder.with_suffix(".old")
+def _swap(backup: Path, folder: Path) -> None:
+    # Renamed first, because a shim may still be writing there.
+    shutil.rmtree(folder.rename(folder.with_suffix(f".lost{time.time_ns()}")), ignore_errors=True)
+    copy_folder(backup, folder)
 
-    def swap() -> None:
-        worker.wipe()
-        copy_folder(backup, worker.folder)
 
-    def sync() -> None:
-        """As `rsync -a` does: each file whose size or time differs is replaced by a new one."""
-        for old in (path for path in backup.rglob("*") if path.is_file()):
-            new = worker.folder / old.relative_to(backup)
-            if not (new.exists() and _stamp(new) == _stamp(old)):
-                new.parent.mkdir(parents=True, exist_ok=True)
-                Path(shutil.copy2(old, rig.folder / "syncing")).replace(new)
+def _sync(backup: Path, folder: Path) -> None:
+    """As `rsync -a` does: each file whose size or time differs is replaced by a new one."""
+    for old in _files(backup):
+        new = folder / old.relative_to(backup)
+        if not (new.exists() and _stamp(new) == _stamp(old)):
+            new.parent.mkdir(parents=True, exist_ok=True)
+            Path(shutil.copy2(old, folder.with_name("syncing"))).replace(new)
 
-    restores: dict[str, Callable[[], None]] = {
-        "swapped": swap,
-        "synced": sync,
-        "overwritten": lambda: copy_folder(backup, worker.folder),
-    }
-    for how, restore in restores.items():
-        for when in ("before", "during"):
-            if when == "before":
-                worker.back_up()
-            run = Run(rig, f"{how}-{when}")
-            if when == "during":
-                worker.back_up()
-            run.write_part(2)
-            worker.kill(shims=False)
-            restore()
-            shutil.rmtree(backup)
-            worker.start()
-            run.finish(must_succeed=False)
-            rig.await_level()
+
+def _files(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.rglob("*") if path.is_file())
 
 
 def _stamp(path: Path) -> tuple[int, int]:
     return path.stat().st_size, int(path.stat().st_mtime)
 
 
-def restored_after_the_exit(rig: Rig) -> None:
-    """The task ends while no worker runs, and then a backup from its middle is written over the folder."""
+RESTORES: dict[str, Callable[[Path, Path], None]] = {"swapped": _swap, "synced": _sync, "overwritten": copy_folder}
+
+
+def _restore_in_every_way(rig: Rig, folders: list[Path]) -> Iterator[Run]:
+    """Each backup is from before the job, or from after its first part. It is restored after the second."""
+    worker = rig.workers["w0"]
+    backups = {folder: folder.with_name(f"backup-{folder.name}") for folder in folders}
+
+    def back_up() -> None:
+        with worker.paused():
+            for folder, backup in backups.items():
+                copy_folder(folder, backup)
+
+    for how, when in itertools.product(RESTORES, ("before", "during")):
+        if when == "before":
+            back_up()
+        run = Run(rig, f"{how}-{when}")
+        if when == "during":
+            back_up()
+        run.write_part(2)
+        worker.kill(shims=False)
+        for folder, backup in backups.items():
+            RESTORES[how](backup, folder)
+            shutil.rmtree(backup)
+        worker.start()
+        yield run
+        rig.await_level()
+
+
+def restored_folders(rig: Rig) -> None:
+    """The backups leave the run folder out, as the manual asks, so no restore may harm the job."""
     _set_up(rig)
-    worker, run = rig.workers["w0"], Run(rig, "exited")
-    worker.back_up()
-    worker.stop()
-    run.exit()
-    copy_folder(worker.folder.with_suffix(".old"), worker.folder)
-    worker.start()
-    run.finish(must_succeed=False)
+    for run in _restore_in_every_way(rig, [rig.workers["w0"].folder]):
+        run.finish(must_succeed=True)
+
+
+def restored_run_folders(rig: Rig) -> None:
+    """The backups are of the whole disk, so each restore reaches the task's own files."""
+    _set_up(rig)
+    folder = rig.workers["w0"].folder
+    for run in _restore_in_every_way(rig, [folder, folder.with_suffix(".jobs")]):
+        if run.tag == "swapped-before":  # No trace of the job is left, so it may be running elsewhere.
+            run.resume_its_task()
+        run.finish(must_succeed=False)
+
+
+def restored_after_the_exit(rig: Rig) -> None:
+    """The task ends while no worker runs, and then a backup from its middle is written over the folders."""
+    _set_up(rig)
+    worker, jobs_backup = rig.workers["w0"], rig.folder / "backup"
+    backup, jobs = worker.folder.with_suffix(".old"), worker.folder.with_suffix(".jobs")
+    for reach in ("worker", "disk"):
+        run = Run(rig, f"exited-{reach}")
+        worker.back_up()
+        if reach == "disk":
+            copy_folder(jobs, jobs_backup)
+        worker.stop()
+        run.exit()
+        copy_folder(backup, worker.folder)
+        shutil.rmtree(backup)
+        if reach == "disk":
+            copy_folder(jobs_backup, jobs)
+        worker.start()
+        run.finish(must_succeed=reach == "worker")
 
 
 def restored_around_the_exit(rig: Rig) -> None:
-    """A restore puts the task's file back first. The task ends before it reaches the rest."""
+    """A restore has put half of the files back when the task ends."""
     _set_up(rig)
     worker, run = rig.workers["w0"], Run(rig, "overtaken")
     worker.back_up()
     run.write_part(2)
     worker.kill(shims=False)
     backup = worker.folder.with_suffix(".old")
-    (data,) = backup.rglob("data")
-    shutil.copy2(data, worker.folder / data.relative_to(backup))
+    rig.expect(77, "a backup of the worker's folder has no file of the task", not list(backup.rglob("data")))
+    _swap(backup, worker.folder)
+    for path in _files(worker.folder)[::2]:
+        path.unlink()
     run.exit()
-    time.sleep(1)  # For its shim to hand over what it should not vouch for.
-    data.unlink()
+    time.sleep(1)  # For its shim to hand over its result.
     copy_folder(backup, worker.folder)
     worker.start()
-    run.finish(must_succeed=False)
+    run.finish(must_succeed=True)
 
 
-SCENES = [restored_folders, moved_folders, restored_after_the_exit, restored_around_the_exit]
+SCENES = [
+    restored_folders,
+    restored_run_folders,
+    moved_folders,
+    restored_after_the_exit,
+    restored_around_the_exit,
+]
