@@ -59,7 +59,7 @@ class Run:
         until(f"{self.tag} to be killed", self._is_instrument_free)
         self.rig.must("resume")
 
-    def finish(self, must_succeed: bool, must_be_whole: bool = False) -> None:
+    def finish(self, must_succeed: bool) -> None:
         rig = self.rig
         until("the worker to serve", rig.workers["w0"].is_mirrored)
         self._user.wait(f"w0/{self.tag}", seconds=5)  # For a start that should not come.
@@ -74,9 +74,6 @@ class Run:
             else:
                 rig.expect_job(77, f"{tag} is otherwise interrupted", said, state="interrupted")
                 rig.expect(77, f"{tag} is not said to be unstarted", said.get("started") is not False, said)
-                if must_be_whole:
-                    is_whole = (said.get("exit_code"), said.get("stdout"), data) == (0, "".join(lines), due)
-                    rig.expect(77, f"{tag} runs to its end, and all that it wrote comes back", is_whole, said)
         rig.expect(77, f"{self.tag} has its instrument to itself", not (self._steps / "clash").exists())
         rig.expect(77, f"no process of {self.tag} outlives its outcome", self._is_instrument_free())
 
@@ -108,17 +105,18 @@ def _set_up(rig: Rig) -> None:
 
 def moved_folders(rig: Rig) -> None:
     _set_up(rig)
-    for how in ("renamed", "copied", "copied-and-removed"):
+    for how in ("renamed", "copied", "copied-and-removed", "copied-and-wiped"):
         run, old = Run(rig, how), rig.workers["w0"]
         old.stop()
         place = rig.folder / how
         old.folder.rename(place) if how == "renamed" else copy_folder(old.folder, place)
         run.write_part(2)
         if how == "copied-and-removed":
+            shutil.rmtree(old.folder)
+        elif how == "copied-and-wiped":  # The run folder goes too.
             old.wipe()
         rig.workers["w0"] = rig.serve(place, "worker", "run")
-        # After a rename, nothing shows whether a write by a full path has failed.
-        run.finish(must_succeed=how == "copied", must_be_whole=how == "renamed")
+        run.finish(must_succeed=how != "copied-and-wiped")
 
 
 def _swap(backup: Path, folder: Path) -> None:
@@ -144,7 +142,11 @@ def _stamp(path: Path) -> tuple[int, int]:
     return path.stat().st_size, int(path.stat().st_mtime)
 
 
-RESTORES: dict[str, Callable[[Path, Path], None]] = {"swapped": _swap, "synced": _sync, "overwritten": copy_folder}
+RESTORES: dict[str, Callable[[Path, Path], None]] = {
+    "swapped": _swap,
+    "synced": _sync,
+    "overwritten": copy_folder,
+}
 
 
 def _restore_in_every_way(rig: Rig, folders: list[Path]) -> Iterator[Run]:
