@@ -127,6 +127,7 @@ keeper is a shim.
 | [Success needs proof](proof-of-success.md) | What a job must show before it succeeds. |
 | [Verdicts by rule](verdicts-by-rule.md) | Why a verdict reads only exit statuses, names and settings. |
 | [The run folder](the-run-folder.md) | Why jobs run outside the worker's folder, and the one check that is left. |
+| [Starts without a semaphore](starts-without-a-semaphore.md) | A throttle in place of turns, which has not passed the flood and is not in the product. |
 
 ## The shape of the code
 
