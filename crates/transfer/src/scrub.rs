@@ -58,6 +58,11 @@ pub async fn scrub_daily(folder: Arc<dyn Folder>, list: impl Fn() -> Vec<Arc<Sto
     }
 }
 
+/// Reads one blob out of turn.
+pub async fn scrub_now(stored: Arc<Stored>) {
+    stored.scrub(&mut tokio::time::interval(SLOWEST_PACE)).await;
+}
+
 impl Pass {
     /// A pass that is dated in the future says nothing of when the blobs were read.
     fn due(last: Option<Self>, wall_ms: u64) -> Option<Self> {

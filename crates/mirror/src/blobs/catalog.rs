@@ -17,7 +17,7 @@ use sealrun_transfer::{
     wire::{Item, Readers},
 };
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io,
     sync::{Arc, Mutex},
     time::Duration,
@@ -37,6 +37,7 @@ pub struct Catalog {
     pub over_quota: HashSet<Address>,
     pub gate: Gate,
     pub folder: Arc<dyn Folder>,
+    pub damaged: Arc<Mutex<Damaged>>,
     limits: Limits,
     entries: BTreeMap<Key, Entry>,
     /// Each tray's worker, and the inputs that may be stored in it, with their pieces.
@@ -49,6 +50,14 @@ pub struct Catalog {
     unfinished: BTreeMap<Key, Option<Duration>>,
     /// The disk's free space less the reserve, and when that was measured.
     free: Option<(u64, Duration)>,
+}
+
+/// What is yet to be done about blobs that have lost pieces.
+#[derive(Default)]
+pub struct Damaged {
+    /// Their workers and trays.
+    pub to_survey: BTreeSet<Address>,
+    pub to_scrub: BTreeSet<Key>,
 }
 
 /// A blob's files.
@@ -91,6 +100,7 @@ impl Catalog {
             over_quota,
             gate,
             folder,
+            damaged: Arc::default(),
             limits,
             entries,
             trays,
@@ -279,8 +289,16 @@ impl Catalog {
         let folder = self.folder_of(worker);
         self.entries.entry((worker, blob)).or_insert_with(|| {
             let (pieces, naming) = <(Arc<Mutex<Pieces>>, _)>::default();
-            let known = pieces.clone();
-            let stored = Stored::in_folder(folder.clone(), blob, move |it| *lock(&known) = it.held);
+            let (known, damaged) = (pieces.clone(), self.damaged.clone());
+            let stored = Stored::in_folder(folder.clone(), blob, move |it| {
+                let mut known = lock(&known);
+                if !known.iter().all(|run| covers(&it.held, run.clone())) {
+                    let mut damaged = lock(&damaged);
+                    damaged.to_survey.insert(worker);
+                    damaged.to_scrub.insert((worker, blob));
+                }
+                *known = it.held;
+            });
             let held = Held { stored, readers: None, folder, blob, pieces, naming };
             Entry { held, promised: 0, written: 0, is_idle: false }
         });

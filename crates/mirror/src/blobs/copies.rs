@@ -27,6 +27,12 @@ impl Blobs {
         Ok(())
     }
 
+    /// A worker that has lost pieces of a blob here since it was last returned.
+    pub(crate) fn poll_damaged(&self) -> Option<Address> {
+        let owner = lock(&self.damaged).to_survey.pop_first()?;
+        self.catalog().worker_of(owner)
+    }
+
     /// The first `most` of the blobs of a worker and its trays that follow `after`, in order.
     pub(crate) fn holdings(
         &self,

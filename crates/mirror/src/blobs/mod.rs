@@ -20,7 +20,7 @@ pub use writer::{Call, Writer, Written};
 
 use crate::Download;
 use access::Downloads;
-use catalog::Catalog;
+use catalog::{Catalog, Damaged};
 use copier::Copier;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, codec, policy::Clearance, route::Delivery,
@@ -58,6 +58,8 @@ pub struct Blobs {
     /// Each of these is locked before the catalog.
     downloads: Arc<Mutex<Downloads>>,
     copier: Arc<Mutex<Copier>>,
+    /// The catalog's, so that looking at it waits for no writer.
+    damaged: Arc<Mutex<Damaged>>,
 }
 
 impl Default for Limits {
@@ -75,7 +77,8 @@ impl Blobs {
         let catalog = Arc::new(Mutex::new(Catalog::open(folder, limits)?));
         let downloads = Arc::new(Mutex::new(Downloads::new(identity.clone())));
         let copier = Arc::new(Mutex::new(Copier::new(identity.clone())));
-        Ok(Self { identity, catalog, downloads, copier })
+        let damaged = lock(&catalog).damaged.clone();
+        Ok(Self { identity, catalog, downloads, copier, damaged })
     }
 
     /// It never blocks.

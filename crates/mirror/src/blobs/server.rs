@@ -8,7 +8,11 @@ use sealrun_protocol::{
 };
 use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk};
 use sealrun_transfer::{
-    Task, now, piece_file::MAX_SEALED_BYTES, scrub::scrub_daily, server::Server, sleep_until,
+    Task, now,
+    piece_file::MAX_SEALED_BYTES,
+    scrub::{scrub_daily, scrub_now},
+    server::Server,
+    sleep_until,
 };
 use std::{io, ops::Deref, path::PathBuf, sync::Arc, task::Wake, time::Duration};
 use tokio::{
@@ -26,6 +30,7 @@ const BATCH_CALLS: usize = QUEUED_CALLS / 2;
 const LINGER: Duration = Duration::from_millis(5);
 /// How often left inputs are deleted that are no longer needed.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
+const LOOK_FOR_DAMAGE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct BlobServerConfig {
@@ -76,6 +81,7 @@ impl BlobServer {
         let blobs = self.blobs.clone();
         let folder = blobs.catalog().folder.clone();
         let _scrub = Task::spawn(scrub_daily(folder, move || blobs.catalog().all()));
+        let _rescrub = Task::spawn(scrub_damaged(self.blobs.clone()));
         let _tidy = Task::spawn(drop_unnamed(self.blobs.clone()));
         lock(&self.blobs.copier).waker = Some(self.news.clone().into());
         let mut storing = JoinSet::new();
@@ -157,4 +163,19 @@ async fn write(mut writer: Writer, mut queue: mpsc::Receiver<Call>, link: LinkSe
         }
     }
     io::Error::other("the mirror's blob store stopped")
+}
+
+/// A download reads only some pieces of a copy, so the damage that it finds may not be all.
+async fn scrub_damaged(blobs: Blobs) {
+    let next = || lock(&blobs.damaged).to_scrub.first().copied();
+    loop {
+        tokio::time::sleep(LOOK_FOR_DAMAGE_EVERY).await;
+        while let Some(key @ (owner, blob)) = next() {
+            let held = blobs.catalog().get(owner, blob);
+            if let Some(held) = held {
+                scrub_now(held.stored).await;
+            }
+            lock(&blobs.damaged).to_scrub.remove(&key);
+        }
+    }
 }

@@ -1,8 +1,8 @@
 //! Whether one journal can bear the loss of any one of its mirrors.
 //!
 //! It can if it has three members or more, each holds it and names the same members, and a quorum
-//! has all of it. The rest may lag, since a start needs only their votes. Later commits are on a
-//! quorum by themselves, so one such check stands until a member restarts or the members change.
+//! has all of it, small results included. The rest may lag, since a start needs only their votes. Later
+//! commits are on a quorum by themselves, so one check stands until a member restarts or they change.
 
 use super::{Shortage, wire::Finding};
 use sealrun_protocol::{
@@ -31,6 +31,8 @@ pub struct Journal {
     is_restored: bool,
     /// Where it ended when the check began. A busy journal's present end would never be matched.
     target: Option<Version>,
+    /// The last entry by then whose results were withheld from this mirror, as the witness.
+    last_withheld: Option<u64>,
     findings: Vec<(Address, Finding)>,
 }
 
@@ -45,19 +47,29 @@ impl Members {
         }
         Self { all, is_changing: policy.members.len() > 1, digest, version: policy.version }
     }
+
+    /// All that a retired mirror knows.
+    pub fn of_successors(all: Vec<Address>, version: Version) -> Self {
+        Self { all, version, ..Self::default() }
+    }
 }
 
 impl Journal {
     pub fn set_members(&mut self, members: Members) {
         if members.digest != self.members.digest {
             self.check_again();
+        } else if members.version != self.members.version {
+            // It may have moved back.
+            self.findings.retain(|(_, it)| *it != Finding::Moved);
         }
         self.members = members;
     }
 
-    pub fn set_state(&mut self, end: Version, is_restored: bool) {
+    pub fn set_state(&mut self, end: Version, last_withheld: Option<u64>, is_restored: bool) {
         (self.end, self.is_restored) = (end, is_restored);
-        self.target.get_or_insert(end);
+        if self.target.is_none() {
+            (self.target, self.last_withheld) = (Some(end), last_withheld);
+        }
     }
 
     pub fn check_again(&mut self) {
@@ -89,6 +101,8 @@ impl Journal {
         let all = &self.members.all;
         let others = || all.iter().filter(|&&member| member != own);
         let level = 1 + others().filter(|&&member| self.is_level(member)).count();
+        let has_withheld =
+            |it| self.end_at(it).is_some_and(|end| Some(end.1) >= self.last_withheld);
         if !self.may_rely_on(own) || self.findings.iter().any(|(_, it)| *it == Finding::Moved) {
             None
         } else if all.is_empty() {
@@ -101,7 +115,7 @@ impl Journal {
             Some(Shortage::FewMirrors)
         } else if self.is_restored {
             Some(Shortage::RestoredMirror)
-        } else if level < quorum::size(all.len()) || others().any(|&it| self.end_at(it).is_none()) {
+        } else if level < quorum::size(all.len()) || !others().copied().all(has_withheld) {
             Some(Shortage::Journal)
         } else {
             None

@@ -58,8 +58,16 @@ enum Review {
 /// What the store has of one worker's journal.
 pub(crate) enum Held {
     /// `members` is given whenever the policy may have changed.
-    Journal { members: Option<Members>, end: Version, bytes: u64, is_restored: bool },
-    /// It was never here, or its worker has moved it.
+    Journal {
+        members: Option<Members>,
+        end: Version,
+        last_withheld: Option<u64>,
+        bytes: u64,
+        is_restored: bool,
+    },
+    /// Its worker has moved it. A member that was away may have no other mirror to learn that from.
+    Moved(Members),
+    /// It was never here.
     Nothing,
     /// It has gone without its worker's word.
     Dropped,
@@ -110,12 +118,13 @@ impl Census {
 
     pub fn handle_worker(&mut self, worker: Address, held: Held, is_short_of_results: bool) {
         match held {
-            Held::Journal { members, end, bytes, is_restored } => {
+            Held::Journal { members, end, last_withheld, bytes, is_restored } => {
                 let journal = self.journals.entry(worker).or_default();
                 members.into_iter().for_each(|members| journal.set_members(members));
-                journal.set_state(end, is_restored);
+                journal.set_state(end, last_withheld, is_restored);
                 journal.bytes = bytes;
             }
+            Held::Moved(to) => self.journals.entry(worker).or_default().set_members(to),
             Held::Nothing => drop(self.journals.remove(&worker)),
             Held::Dropped => {
                 if self.journals.remove(&worker).is_some() {

@@ -49,6 +49,24 @@ fn a_copy_that_its_worker_has_left_behind_is_no_shortage() {
 }
 
 #[test]
+fn retired_mirrors_tell_a_member_that_missed_the_move_until_the_journal_is_back() {
+    let mut cluster = Cluster::new(3, 1);
+    let (worker, policy) = cluster.journals[0][0].clone();
+    for retired in [1, 2] {
+        cluster.journals[retired].clear();
+        let to = Members::of_successors(vec![Address([7; 32])], (2, 1));
+        cluster.censuses[retired].handle_worker(worker, Held::Moved(to), false);
+    }
+    cluster.run_for(6);
+    assert!(cluster.reports().all(|it| it.uncounted.is_empty() && it.short.is_empty()));
+
+    let back = Members::of(&Policy { version: (3, 1), ..policy });
+    cluster.censuses[0].journals.get_mut(&worker).unwrap().set_members(back);
+    cluster.run_for(3);
+    assert!(cluster.reports().all(|it| it.short.contains_key(&worker)));
+}
+
+#[test]
 fn a_worker_has_its_institute_if_any_mirror_knows_that() {
     let mut cluster = Cluster::new(3, 1);
     let worker = cluster.journals[0][0].0;
@@ -110,7 +128,13 @@ impl Cluster {
         census.begin_review();
         for (worker, policy) in &self.journals[index] {
             let members = (!census.journals.contains_key(worker)).then(|| Members::of(policy));
-            let held = Held::Journal { members, end: policy.version, bytes: 1, is_restored: false };
+            let held = Held::Journal {
+                members,
+                end: policy.version,
+                last_withheld: None,
+                bytes: 1,
+                is_restored: false,
+            };
             census.handle_worker(*worker, held, false);
         }
         census.end_review();

@@ -99,16 +99,20 @@ impl<D: Disk> Mirror<D> {
         let Some(log) = self.store.worker(&worker) else { return Ok(Held::Nothing) };
         if log.bytes == 0 || log.successors.is_some() {
             self.reviews.read.remove(&worker);
-            let is_dropped = log.successors.as_ref().is_some_and(Vec::is_empty);
-            return Ok(if is_dropped { Held::Dropped } else { Held::Nothing });
+            return Ok(match (&log.successors, log.retired_in.zip(log.retired_at)) {
+                (Some(all), _) if all.is_empty() => Held::Dropped,
+                (Some(all), Some(at)) => Held::Moved(Members::of_successors(all.clone(), at)),
+                _ => Held::Nothing,
+            });
         }
         let (end, place) = ((log.last.term, log.last.seq), log.slip_entry(&Policy::tag()));
         let (bytes, is_restored) = (log.used_bytes(), has_gone_back(self.restore, log.level_since));
+        let last_withheld = log.results.as_ref().and_then(|it| Some(it.lacks?.1));
         let mut members = None;
         if self.reviews.read.insert(worker, (place, end.0)) != Some((place, end.0)) {
             let policy = self.held_policy(worker)?;
             members = Some(policy.map(|(policy, _)| Members::of(&policy)).unwrap_or_default());
         }
-        Ok(Held::Journal { members, end, bytes, is_restored })
+        Ok(Held::Journal { members, end, last_withheld, bytes, is_restored })
     }
 }

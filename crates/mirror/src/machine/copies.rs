@@ -4,12 +4,13 @@
 use super::{Mirror, access::Read};
 use crate::{
     Error,
+    blobs::Blobs,
     survey::{Answer, Ask, Holding, Message, Name, Page, Topic},
 };
 use sealrun_protocol::{
     Address, Hash, Now, codec,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
-    policy::{Policy, is_vouched_for},
+    policy::{Policy, is_vouched_for, tombstone_tag},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -58,6 +59,9 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn advance_surveys(&mut self, now: Now) -> Result<(), Error> {
+        while let Some(worker) = self.blobs.as_ref().and_then(Blobs::poll_damaged) {
+            self.surveyor.doubt(worker, now.tick);
+        }
         if let Some(worker) = self.surveyor.poll_due(now.tick) {
             match self.live_policy(worker)? {
                 Some(policy) => self.surveyor.begin(worker, &policy, now.tick),
@@ -173,6 +177,11 @@ impl<D: Disk> Mirror<D> {
             Topic::Results(seqs) => {
                 let (tried, parcels) = self.store.read_results(&worker, seqs)?;
                 Answer::Results(tried, parcels)
+            }
+            Topic::Deleted(blobs) => {
+                let log = self.store.worker(&worker);
+                let tombstones = blobs.iter().filter_map(|&it| log?.slip_entry(&tombstone_tag(it)));
+                Answer::Deleted(tombstones.count() as u64)
             }
         })
     }

@@ -49,6 +49,9 @@ pub enum Topic {
     /// These entries, with their small results.
     #[n(4)]
     Results(#[n(0)] Vec<u64>),
+    /// How many of these blobs have tombstones, which the asker may have missed.
+    #[n(5)]
+    Deleted(#[n(0)] Vec<BlobId>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -73,6 +76,8 @@ pub enum Answer {
     /// How many of the entries were tried, and their parcels.
     #[n(6)]
     Results(#[n(0)] u32, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
+    #[n(7)]
+    Deleted(#[n(0)] u64),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -4,7 +4,7 @@
 
 use super::{Holding, Name, Page};
 use crate::blobs::Want;
-use sealrun_protocol::{Address, Hash, policy::date_of, quorum};
+use sealrun_protocol::{Address, BlobId, Hash, policy::date_of, quorum};
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
     pieces::pieces,
@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Plan {
     pub short: u64,
+    /// The blobs among those.
+    pub short_blobs: Vec<BlobId>,
     pub blobs: Vec<Want>,
     /// By the mirror to ask for them.
     pub items: BTreeMap<Address, Vec<Hash>>,
@@ -51,6 +53,7 @@ impl Plan {
             let takers = members.iter().copied().filter(|it| !sources.contains(it) && has_room(it));
             let mut takers = Vec::from_iter(takers);
             if let Name::Blob(_, blob) = name {
+                plan.short_blobs.push(blob);
                 takers.sort_by_key(|&it| (!copies.contains_key(&it), holder_rank(blob, it)));
                 takers.truncate(lacking);
             }
@@ -78,7 +81,6 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use sealrun_protocol::BlobId;
 
     const MEMBERS: [Address; 3] = [Address([1; 32]), Address([2; 32]), Address([3; 32])];
 

@@ -3,7 +3,7 @@
 
 use super::{Answer, Ask, Name, Topic, plan::Plan};
 use crate::blobs::Want;
-use sealrun_protocol::{Address, Hash, Rng, codec, left::MAX_ITEMS, policy::Version};
+use sealrun_protocol::{Address, Hash, Rng, codec, left::MAX_ITEMS, policy::Version, quorum};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -127,7 +127,7 @@ impl Round {
         if self.outcome.is_some() { Duration::ZERO } else { self.ask_at }
     }
 
-    /// Returns the first pages' question, if the digests call for it.
+    /// Returns the question that they call for, if any.
     fn take_answers(&mut self, blobs: &mut Vec<Want>) -> Option<(Topic, BTreeSet<Address>)> {
         let answers = mem::take(&mut self.answers);
         let tried = answers.values().filter_map(|answer| match answer {
@@ -157,6 +157,20 @@ impl Round {
                 self.next_page = plan.next.filter(|next| Some(*next) > *after);
                 (self.short, self.items) = (self.short + plan.short, plan.items);
                 blobs.extend(plan.blobs);
+                if !plan.short_blobs.is_empty() {
+                    return Some((Topic::Deleted(plan.short_blobs), self.parties.needed.clone()));
+                }
+            }
+            Topic::Deleted(asked) => {
+                let counts = answers.into_values().filter_map(|answer| match answer {
+                    Answer::Deleted(count) => Some(count.min(asked.len() as u64)),
+                    _ => None,
+                });
+                // A deletion that fewer than a quorum have may never commit.
+                let mut counts = Vec::from_iter(counts);
+                counts.sort_unstable();
+                let rank = quorum::size(self.parties.members.len()) - 1;
+                self.short -= counts.into_iter().nth_back(rank).unwrap_or(0);
             }
             Topic::Items(ids) => {
                 let mut first = self.items.first_entry()?;

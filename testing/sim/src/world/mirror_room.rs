@@ -16,6 +16,13 @@ impl World {
         Stored::in_folder(folder.child(&self.worker.address().to_string()), blob, |_| {})
     }
 
+    /// The mirror finds that out at its next read.
+    #[cfg(test)]
+    pub fn lose_blob_file(&self, node: usize, blob: BlobId) {
+        let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
+        folder.remove(&blob.to_string()).and_then(|()| folder.sync_names()).expect("it is there");
+    }
+
     /// Of the blob of which a loss of power would leave it most.
     #[cfg(test)]
     pub fn most_durable_pieces(&self, node: usize) -> u64 {

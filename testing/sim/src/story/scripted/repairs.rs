@@ -138,6 +138,54 @@ fn no_disk_may_go_until_a_lost_copy_has_been_made_again() -> Result<(), Violatio
 }
 
 #[test]
+fn no_disk_may_go_until_a_damaged_copy_has_been_made_again() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [_, rotten, _]) = Story::with_holders(seed)?;
+        story.world.switch_off(WORKER);
+        story.world.run_for(10 * SECOND)?;
+        assert_eq!(story.withheld_all_clear(), None);
+        story.world.lose_blob_file(rotten, owed.blob.id);
+        story.world.download(0, &owed.blob, &[story.world.nodes[rotten].address]);
+        story.step_until(|story| story.withheld_all_clear().is_some())?;
+        story.step_until(|story| story.withheld_all_clear().is_none())?;
+        require(story.holders(&owed).len() == 2, Promise::Custody, "the last copy's disk may go")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_disk_may_go_while_one_holder_and_the_witness_alone_are_level() -> Result<(), Violation> {
+    for (seed, is_a_holder) in (0..3).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut story, [witness, holder, _]) = Story::with_a_witness(seed)?;
+        let node = if is_a_holder { holder } else { witness };
+        let snapshot = story.world.nodes[node].disk.copy();
+        story.leave_small_results(3)?;
+        story.wait_for(Story::lagging_mirrors)?;
+        story.world.switch_off(WORKER);
+        story.world.swap_mirror_disk(node, &snapshot);
+        story.world.run_for(30 * SECOND)?;
+        assert_eq!(story.withheld_all_clear().is_some(), is_a_holder);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_missed_a_deletion_does_not_withhold_the_all_clear() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [_, away, _]) = Story::with_holders(seed)?;
+        story.world.switch_off(Who::Node(away));
+        story.world.checker.note_release(owed.job, true);
+        story.ask(0, &ClientMessage::Delete(owed.job))?;
+        story.world.run_for(3 * SECOND)?;
+        story.world.switch_off(WORKER);
+        story.world.switch_on(Who::Node(away));
+        story.world.run_for(30 * SECOND)?;
+        assert_eq!((story.holders(&owed), story.withheld_all_clear()), (vec![away], None));
+    }
+    Ok(())
+}
+
+#[test]
 fn an_upload_goes_on_when_a_holder_dies() -> Result<(), Violation> {
     for (seed, victim) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
         let mut story = Story::settled(seed)?;
