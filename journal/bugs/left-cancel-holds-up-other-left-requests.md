@@ -8,3 +8,5 @@ into the journal, so the mirrors can change. Accepting it without the hold would
 started" of a key that had run on another worker.
 
 The script is `testing/regressions/fleet/left-cancel-holds-up-other-left-requests.py`.
+The simulator's story does not catch a worker that never reads the journal's copy again. The cause was not traced; the
+mirrors may pass the cancel on by themselves there.
