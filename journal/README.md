@@ -145,6 +145,7 @@ keeper is a shim.
 |---|---|
 | [The simulator](simulator-findings.md) | Faults in elections, changes of members, repairs and the outbox. |
 | [The simulator's reach](simulator-reach.md) | How it came to run links, the outbox, sheets and real files, what that found, and what it leaves out. |
+| [The model of handovers](handover-model.md) | How their design was checked before it is built. |
 | [The coordinator's model](coordinator-model.md) | How the coordinator was checked, and the second runs that this found. |
 | [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
 | [Measuring scale](scale.md) | Ten times the customer and its first collapse, shards, the perfect broker, and capacity. |
