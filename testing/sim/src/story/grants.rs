@@ -88,9 +88,9 @@ impl Story {
     /// The new identity has its grant. It vouches for some of the old one's jobs, and not for others.
     pub(super) fn take_over(&mut self, mut jobs: Vec<JobId>) -> Result<(), Violation> {
         let card = self.guests_card()?;
-        // A job that a shim has taken cannot be recalled, even if its program is slow to begin.
+        // A job that a shim has claimed cannot be recalled, even if its program is slow to begin.
         self.watch(&jobs)?;
-        let has_slot = |job| !self.world.shims_with(self.only_copy(), job).is_empty();
+        let has_slot = |job| self.world.is_claimed_by_a_shim(job);
         jobs.retain(|&job| !self.world.checker.has_run(job) && !has_slot(job));
         let is_paused = self.world.dice.percent(30);
         self.set_paused(is_paused)?;

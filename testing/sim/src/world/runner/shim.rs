@@ -183,6 +183,12 @@ impl World {
         }
     }
 
+    /// A job that is only offered can still be recalled.
+    pub fn is_claimed_by_a_shim(&self, job: JobId) -> bool {
+        let mut jobs = self.shims.all.values().flat_map(|it| &it.job);
+        jobs.any(|it| it.id == job && it.phase != Phase::Offered)
+    }
+
     pub fn shims_with(&self, copy: usize, job: JobId) -> Vec<ShimId> {
         let has_it = |it: &Shim| it.job.as_ref().is_some_and(|it| it.id == job);
         let found = self.shims.all.iter().filter(|(_, it)| has_it(it));
