@@ -27,7 +27,9 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_leftover_whose_main_thread_has_ended_is_seen,
         linger_stands_still_while_logs_cannot_be_saved,
     ];
-    let bwrap = std::process::Command::new("sh").args(["-c", &format!("{BWRAP} true")]).output();
+    // With another namespace's /proc, bubblewrap can leave a child that would hold a pipe open.
+    let probe = format!("exec >/dev/null 2>&1; {BWRAP} true");
+    let bwrap = std::process::Command::new("sh").args(["-c", &probe]).output();
     let is_possible = bwrap.is_ok_and(|run| run.status.success());
     let steps = crate::trials![a_step_in_bubblewrap_is_the_scripts_to_judge];
     trials.extend(steps.into_iter().map(|trial| trial.with_ignored_flag(!is_possible)));

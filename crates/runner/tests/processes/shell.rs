@@ -26,9 +26,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_folder_of_many_workers_is_hidden_whole_unless_it_holds_more,
         a_cancelled_job_has_started_only_if_its_program_was_opened,
     ];
-    // With another namespace's /proc, bubblewrap can leave a child that would hold a pipe open.
-    let probe = format!("exec >/dev/null 2>&1; {CONTAINER} mount -t tmpfs none /mnt");
-    let outside = Command::new("sh").args(["-c", &probe]).output();
+    let outside =
+        Command::new("sh").args(["-c", &format!("{CONTAINER} mount -t tmpfs none /mnt")]).output();
     // Root's tasks need Landlock's scopes too.
     let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     let is_possible = outside.is_ok_and(|run| run.status.success())
