@@ -27,7 +27,17 @@ const INSIDE: &str = "jobs";
 /// The run folder that the worker in `dir` last used. A copy that has never run has none of its own.
 pub fn run_folder_of(dir: &Path) -> io::Result<PathBuf> {
     let last = named_by(dir)?;
+    let last = taken_along(&last, dir)?.unwrap_or(last);
     Ok(if serves_another(&last, dir)? { dir.join(INSIDE) } else { last })
+}
+
+/// Where the run folder `last` is now, if it was moved or copied together with the worker's folder.
+fn taken_along(last: &Path, dir: &Path) -> io::Result<Option<PathBuf>> {
+    let Some(dir) = if_present(dir.canonicalize())? else { return Ok(None) };
+    let beside = dir.with_file_name(last.file_name().unwrap_or_default());
+    // One that cannot be read is another account's.
+    let owner = marker(&beside).ok().flatten().map(|(_, owner)| owner);
+    Ok(owner.is_some_and(|it| it.parent() == last.parent()).then_some(beside))
 }
 
 /// Chooses the run folder for a worker that is starting in `dir`, and brings into it what the last
