@@ -18,9 +18,14 @@ a power cut in the moment when a mirror had synced an entry and the worker had n
 **Not chosen.** Ending the pause at the job's `timeout`. The original's machine may sleep through that time and then go on with
 the run, and a task need have no timeout.
 
-**The limit.** A clone that is made during the run, and misses no entry, has all that a worker has after a power cut. To pause there
-would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.
+**A wrong limit.** We held that a copy made during the run, which misses no entry, cannot be told from a worker after a power cut. That
+is the usual copy, since a journal is quiet during a long run. But its folder differs. Each start now notes the folder's inode, its time
+of birth and the machine's ID in the file `starts`, and a lost job that began under other ones pauses its task too. With no such note,
+as for a job of 0.4.0, only missed entries count.
 
-**Tests.** The simulator's mutants `recovery-does-not-pause` and `clone-does-not-pause`. In `testing/regressions/core/`:
-`copy-and-cut-off-original-drive-one-instrument.py`, `cloned-machine-skips-the-rest.py`, and
+**The limit.** A clone of the whole disk that is made during the run, keeps the machine's ID and misses no entry has the same files as a
+worker after a power cut. To pause there would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.
+
+**Tests.** The simulator's mutants `recovery-does-not-pause`, `clone-does-not-pause` and `copy-passes-for-a-power-cut`. In `testing/regressions/core/`:
+`copy-and-cut-off-original-drive-one-instrument.py`, `cloned-machine-skips-the-rest.py`, `copy-made-during-a-run-drives-the-same-instrument.py`, and
 `clone-and-cut-off-original-drive-one-instrument.py`.

@@ -12,7 +12,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{Adoptee, End, Finished, SupervisorId};
 use sealrun_storage::Disk;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// The runner says at once which adopted jobs are lost. No start is recorded before that is heard.
 const FIRST_LOOK: Duration = Duration::from_millis(500);
@@ -26,6 +26,10 @@ pub struct Supervision {
     probe_at: Option<Duration>,
     /// Adopted jobs that may have run although their supervisor did not spawn them.
     doubted: Vec<JobId>,
+    /// The supervisors that ran in a folder of which this one is a copy.
+    originals: Vec<SupervisorId>,
+    /// Adopted jobs that another copy of the worker started, or may have.
+    foreign: BTreeSet<JobId>,
 }
 
 impl Supervision {
@@ -43,6 +47,11 @@ impl<D: Disk> Worker<D> {
     /// adopts nothing, so a restart interrupts all that it had started.
     pub fn set_supervisor(&mut self, supervisor: SupervisorId) {
         self.supervision.id = Some(supervisor);
+    }
+
+    /// These supervisors ran in a folder of which this one is a copy. Call it before anything else.
+    pub fn set_originals(&mut self, supervisors: Vec<SupervisorId>) {
+        self.supervision.originals = supervisors;
     }
 
     /// Whether the next [`Self::advance`] could record a start, or one may be open.
@@ -81,6 +90,9 @@ impl<D: Disk> Worker<D> {
         // nothing of what the other went on to spawn. Its journal is then behind the mirrors'.
         let is_doubted = self.journal.was_behind();
         self.supervision.doubted.extend(is_doubted.then_some(job));
+        if is_doubted || supervisor.is_some_and(|it| self.supervision.originals.contains(&it)) {
+            self.supervision.foreign.insert(job);
+        }
         Adoptee { job, supervisor, may_requeue: same_epoch && !is_doubted }
     }
 
@@ -113,7 +125,7 @@ impl<D: Disk> Worker<D> {
                 // It may be running under the copy that this one has just fenced.
                 self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
                 // That copy may be cut off, and so never learn of its fence.
-                if self.supervision.doubted.contains(&job) {
+                if self.supervision.foreign.contains(&job) {
                     self.pause_if_sole(job)?;
                 }
             }

@@ -7,6 +7,7 @@ mod headroom;
 mod joining;
 mod launcher;
 mod metrics;
+mod originals;
 mod outputs;
 mod privacy;
 mod restore;
@@ -219,6 +220,8 @@ pub async fn serve<L: Launcher + 'static>(
 
     if let Some(supervisor) = launcher.supervisor() {
         worker.set_supervisor(supervisor);
+        let originals = originals::note_start(&dir, supervisor);
+        worker.set_originals(originals.context("cannot read the file `starts`")?);
         let report = forward(&sender, |(job, awaited)| Event::Running(job, awaited));
         launcher.files().on_running(move |job, awaited| report((job, awaited)));
         launcher.files().on_delay(move |job, why| drop(sender.send(Event::Delayed(job, why))));

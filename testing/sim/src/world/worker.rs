@@ -43,6 +43,8 @@ pub struct Copy {
     pub stop_verdict: Option<Result<(), Unproved>>,
     /// Copies with the same number are folders on one computer.
     computer: u64,
+    /// The supervisors that had run anywhere when this folder was made.
+    originals: Vec<SupervisorId>,
     /// Blank after a power cut.
     pub(super) memo: Memo,
 }
@@ -116,6 +118,7 @@ impl World {
             is_disabled: false,
             stop_verdict: None,
             computer,
+            originals: self.shims.supervisors(),
             memo,
         });
     }
@@ -271,6 +274,7 @@ impl World {
         {
             Ok(mut worker) => {
                 worker.set_supervisor(id);
+                worker.set_originals(self.copy(copy).originals.clone());
                 let supervisor = self.new_supervisor(copy, id, slots);
                 self.copy(copy).process = Some(Process {
                     worker,

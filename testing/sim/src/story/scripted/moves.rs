@@ -14,17 +14,24 @@ use sealrun_worker::Command;
 
 #[test]
 fn a_recovered_worker_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
-    take_over_from_a_run(|_| Site::empty())
+    take_over_from_a_run(|_, _| Site::empty())
 }
 
 #[test]
 fn a_clone_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
-    take_over_from_a_run(Site::copy)
+    take_over_from_a_run(|before, _| before)
 }
 
-fn take_over_from_a_run(make_site: fn(&Site) -> Site) -> Result<(), Violation> {
+#[test]
+fn a_copy_that_lacks_nothing_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
+    take_over_from_a_run(|_, during| during)
+}
+
+/// `choose` is given copies of the folder from before the run and from during it.
+fn take_over_from_a_run(choose: fn(Site, Site) -> Site) -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
-    let site = make_site(&story.world.copies[0].as_ref().expect("the original").site);
+    let copy = |story: &Story| story.world.copies[0].as_ref().expect("the original").site.copy();
+    let early = copy(&story);
     story.world.tampering_percent = 0;
     let submit = |story: &mut Story| {
         let draft = story.draft("single");
@@ -34,7 +41,7 @@ fn take_over_from_a_run(make_site: fn(&Site) -> Site) -> Result<(), Violation> {
     let before = spawned(&story);
     submit(&mut story);
     story.step_until(|story| spawned(story) > before)?;
-    story.world.install(0, site);
+    story.world.install(0, choose(early, copy(&story)));
     let next = submit(&mut story);
     story.world.run_for(60 * SECOND)?;
     assert!(story.state(next).is_none());

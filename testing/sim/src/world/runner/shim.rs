@@ -62,6 +62,10 @@ enum Phase {
 }
 
 impl Shims {
+    pub fn supervisors(&self) -> Vec<SupervisorId> {
+        self.places.keys().copied().collect()
+    }
+
     pub fn of_copy(&self, copy: usize) -> Vec<ShimId> {
         self.all.iter().filter(|(_, shim)| shim.copy == copy).map(|(id, _)| *id).collect()
     }
