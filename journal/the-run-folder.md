@@ -42,4 +42,9 @@ Always switching at once would protect new jobs sooner after an upgrade. But eve
 
 ## What it costs
 
-A task that removes or replaces `SEALRUN_OUT` itself is `interrupted`. It cannot be told from a cleaner's deletion that the task's `mkdir -p` then covers up.
+A task that removes or replaces `SEALRUN_OUT` after it has held a file is `interrupted`. That cannot be told from a cleaner's deletion that the
+task's `mkdir -p` then covers up. At first any removal was, which interrupted 20 of 20 jobs that cleared the way for a tool, where 0.4.0 let all
+succeed. The shim holds the removed folder open, and its time shows that nothing was ever put there.
+
+The counter lies outside the job's folder, so at first a restore of that folder alone went unseen. The shim now also touches a link there. That
+costs each job a link and an unlink, which we have not measured. [A restore of `SEALRUN_OUT` alone](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md) is still unseen.

@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 
 use sealrun_protocol::JobId;
 
-use crate::folders::{self, Folders, HOME, INPUTS, OUT, TMP, if_present};
+use crate::folders::{self, Folders, HOME, INPUTS, OUT, STAMP, TMP, if_present};
 use crate::{Remarks, inputs, os, outputs};
 
 /// No longer path can be opened, so none is followed as a link.
@@ -64,7 +64,7 @@ impl<'a> Collection<'a> {
             removed => removed?,
         }
         for name in folders::names_in(self.workspace)? {
-            if ![OUT, HOME, TMP].iter().any(|part| name == Path::new(part)) {
+            if ![OUT, HOME, TMP, STAMP].iter().any(|part| name == Path::new(part)) {
                 self.bring_in(&name)?;
             }
         }
@@ -228,7 +228,7 @@ impl<'a> Collection<'a> {
 pub fn remove_scratch(workspace: &Path) {
     if fs::symlink_metadata(workspace).is_ok_and(|meta| meta.is_dir()) {
         // What cannot be deleted is found and reported when the slot is cleared.
-        [HOME, TMP].iter().for_each(|dir| _ = os::remove_tree(&workspace.join(dir)));
+        [HOME, TMP, STAMP].iter().for_each(|part| _ = os::remove_tree(&workspace.join(part)));
         let _ = fs::remove_dir(workspace);
     }
 }

@@ -48,6 +48,8 @@ pub const OUT: &str = "out";
 pub const INPUTS: &str = "in";
 pub const HOME: &str = "home";
 pub const TMP: &str = "tmp";
+/// A link that the shim keeps touching. It is no part of a result.
+pub const STAMP: &str = ".sealrun-stamp";
 
 #[derive(Clone)]
 pub struct Folders {
@@ -305,8 +307,14 @@ pub fn short_name(job: JobId) -> String {
 
 /// Each job has new folders, since a service may still hold an earlier job's.
 pub fn make_workspace(path: &Path) -> io::Result<()> {
-    make_dir(path)?;
+    make_dir(path).map_err(explain_if_gone)?;
     [OUT, HOME, TMP].iter().try_for_each(|part| make_dir(&path.join(part)))
+}
+
+/// For a path in the run folder. The bare error would seem to be about the task's program.
+pub fn explain_if_gone(error: io::Error) -> io::Error {
+    let why = "the worker's run folder was deleted or moved, so the worker needs a restart";
+    if error.kind() == ErrorKind::NotFound { io::Error::new(error.kind(), why) } else { error }
 }
 
 /// Removes those folders of a workspace that are empty, and returns whether that was all of it.
@@ -314,6 +322,7 @@ pub fn remove_if_empty(workspace: &Path) -> bool {
     // A task may have put a link in its place.
     if fs::symlink_metadata(workspace).is_ok_and(|meta| meta.is_dir()) {
         [HOME, TMP, OUT].iter().for_each(|part| _ = fs::remove_dir(workspace.join(part)));
+        let _ = fs::remove_file(workspace.join(STAMP));
     }
     fs::remove_dir(workspace).is_ok()
 }

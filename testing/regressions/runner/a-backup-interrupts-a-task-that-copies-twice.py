@@ -1,4 +1,4 @@
-"""A backup only reads the worker's folder while a job runs. Nothing is restored. The control takes no backup."""
+"""A backup only reads the worker's folders while a job runs. Nothing is restored. The control takes no backup."""
 
 from rig import *
 
@@ -13,7 +13,7 @@ def attempt(before, after):
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until((rig.lab / "at").exists, "the first step")
         if not CONTROL:
-            subprocess.run(["rsync", "-a", f"{rig.folders['w']}/", rig.dir / "backup"], capture_output=True)
+            subprocess.run(["rsync", "-a", rig.dir / "w", rig.dir / "w.jobs", rig.dir / "backup"], capture_output=True)
         time.sleep(3)
         (rig.lab / "go").touch()
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "30s")

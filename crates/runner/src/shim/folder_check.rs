@@ -1,21 +1,38 @@
 //! Shows that a job's folder was deleted, moved or restored while its task ran.
 //!
 //! The path that the task was given must still lead to the folder that the shim made, and a counter
-//! beside it must be where the shim left it. Reading either, or changing its mode, disturbs neither.
+//! and a stamp must be where the shim left them. Reading them, or changing their modes, disturbs none.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use crate::folders::{self, Folders};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+
+use crate::folders::{self, Folders, STAMP, TMP};
 use crate::{ShimId, SupervisorId};
 
 /// A longer counter is replaced between jobs.
 const MAX_BYTES: u64 = 4096;
+/// Some disks and backups keep only every other second.
+const COARSEST_TIME: Duration = Duration::from_secs(2);
+
+/// A job's `out`, and the workspace around it.
+pub struct OutFolder {
+    out: Held,
+    /// The time that `out` keeps until a file is put there.
+    unused_at: Option<SystemTime>,
+    made_at: SystemTime,
+    /// A link whose time goes back in a restore that leaves the [`Counter`] out. A file would fail
+    /// a task's `tar` if it changed while it was read.
+    stamp: PathBuf,
+    stamped_at: Option<SystemTime>,
+}
 
 /// A file or folder that is kept open, so that no other can get its inode's number.
-pub struct Pinned {
+struct Held {
     path: PathBuf,
     file: File,
 }
@@ -26,16 +43,70 @@ pub struct Pinned {
 /// A restore may reach the job's files before the job ends, and this one only after the shim has
 /// left. So the file names its supervisor, and the shim empties it before its last handover.
 pub struct Counter {
-    pinned: Pinned,
+    held: Held,
     len: u64,
 }
 
-impl Pinned {
-    pub fn open(path: PathBuf) -> io::Result<Self> {
-        Ok(Self { file: File::open(&path)?, path })
+impl OutFolder {
+    /// For an `out` that is new and empty.
+    pub fn open(out: PathBuf) -> io::Result<Self> {
+        let stamp = out.with_file_name(STAMP);
+        let out = Held::open(out).map_err(folders::explain_if_gone)?;
+        // So that a write in the same tick of the disk's clock shows.
+        let made_at = out.file.metadata()?.modified()? - COARSEST_TIME;
+        let unused_at = out.file.set_modified(made_at).ok().and_then(|()| modified(&out.path));
+        // Some shares have no links.
+        let _ = symlink(TMP, &stamp);
+        let stamped_at = modified(&stamp);
+        Ok(Self { out, unused_at, made_at, stamp, stamped_at })
     }
 
-    pub fn is_replaced(&self) -> bool {
+    /// Whether files may have gone with the folder.
+    pub fn is_replaced(&mut self) -> bool {
+        if !self.out.is_replaced() {
+            return false;
+        }
+        // Tasks remove it for tools that insist on making their own. If it never held a file, that
+        // loses none, and every later write to it fails.
+        let is_unused = |it: Metadata| it.nlink() == 0 && it.modified().ok() == self.unused_at;
+        if !self.out.file.metadata().is_ok_and(is_unused) {
+            return true;
+        }
+        if let Ok(next) = Held::open(self.out.path.clone()) {
+            let at = next.file.metadata().and_then(|it| it.modified()).ok();
+            let is_empty = fs::read_dir(&next.path).is_ok_and(|mut it| it.next().is_none());
+            (self.out, self.unused_at) = (next, at.filter(|_| is_empty));
+        }
+        false
+    }
+
+    /// Whether no folder has taken the place of one that was removed.
+    pub fn is_missing(&self) -> bool {
+        self.out.is_replaced()
+    }
+
+    /// Returns whether it had one of its earlier times.
+    pub fn advance_stamp(&mut self) -> bool {
+        let times = modified(&self.stamp).zip(self.stamped_at);
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let now = Timestamps { last_access: now, last_modification: now };
+        let _ = utimensat(CWD, &self.stamp, &now, AtFlags::SYMLINK_NOFOLLOW);
+        self.stamped_at = modified(&self.stamp).or(self.stamped_at);
+        times.is_some_and(|(found, last)| (self.made_at..last).contains(&found))
+    }
+}
+
+fn modified(path: &Path) -> Option<SystemTime> {
+    path.symlink_metadata().and_then(|it| it.modified()).ok()
+}
+
+impl Held {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        let only_folders = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+        Ok(Self { file: File::options().read(true).custom_flags(only_folders).open(&path)?, path })
+    }
+
+    fn is_replaced(&self) -> bool {
         match (self.path.symlink_metadata(), self.file.metadata()) {
             (Ok(found), Ok(own)) => (found.dev(), found.ino()) != (own.dev(), own.ino()),
             (Err(error), _) | (_, Err(error)) => {
@@ -56,7 +127,7 @@ impl Counter {
         let mut file = File::options().append(true).create(true).open(&path)?;
         let name = shim.supervisor.to_string();
         file.write_all(name.as_bytes())?;
-        Ok(Self { pinned: Pinned { path, file }, len: name.len() as u64 })
+        Ok(Self { held: Held { path, file }, len: name.len() as u64 })
     }
 
     /// The supervisor that a slot's counter names, unless it was closed.
@@ -67,18 +138,17 @@ impl Counter {
 
     /// Makes the file differ from every copy so far.
     pub fn advance(&mut self) {
-        self.len += self.pinned.file.write(b"\n").unwrap_or(0) as u64;
+        self.len += self.held.file.write(b"\n").unwrap_or(0) as u64;
     }
 
     pub fn has_gone_back(&self) -> bool {
-        self.pinned.is_replaced()
-            || self.pinned.file.metadata().is_ok_and(|it| it.len() != self.len)
+        self.held.is_replaced() || self.held.file.metadata().is_ok_and(|it| it.len() != self.len)
     }
 
     /// A restore that came since the job's end must still show.
     pub fn close(self) {
         if !self.has_gone_back() {
-            let _ = self.pinned.file.set_len(0).and_then(|()| self.pinned.file.sync_data());
+            let _ = self.held.file.set_len(0).and_then(|()| self.held.file.sync_data());
         }
     }
 }

@@ -31,7 +31,7 @@ use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
 pub use folder_check::Counter;
-use folder_check::Pinned;
+use folder_check::OutFolder;
 use logs::Logs;
 
 /// The only argument of a shim.
@@ -93,7 +93,7 @@ struct Running {
     started_ms: u64,
     number: Number,
     counter: Counter,
-    out: Pinned,
+    out: OutFolder,
 }
 
 impl<'a> Shim<'a> {
@@ -248,7 +248,7 @@ impl<'a> Shim<'a> {
         }
         self.lock.renew();
         let counter = Counter::renew(self.counter.take(), &self.folders, self.slot.id())?;
-        let out = Pinned::open(self.folders.full_name(&workspace.join(OUT)))?;
+        let out = OutFolder::open(self.folders.full_name(&workspace.join(OUT)))?;
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.

@@ -198,6 +198,15 @@ fn a_result_folder_that_was_deleted_or_replaced_is_not_vouched_for() {
         let done = rig.run(n, &format!("echo 1 >reads; {script}"), "");
         assert_eq!(done.remarks.unvouched, is_lost, "{script}");
     }
+    let while_unused = [
+        ("rmdir $PWD; mkdir $SEALRUN_OUT", false),
+        ("rmdir $PWD", true),
+        ("rmdir $PWD; mkfifo $SEALRUN_OUT", true),
+        ("mv $PWD ~/old; mkdir $SEALRUN_OUT", true),
+    ];
+    for (n, (script, is_lost)) in (10..).zip(while_unused) {
+        assert_eq!(rig.run(n, script, "").remarks.unvouched, is_lost, "{script}");
+    }
 }
 
 fn a_task_that_was_woken_to_park_is_not_taken_for_spared() {

@@ -34,6 +34,7 @@ pub fn trials() -> Vec<Trial> {
         a_restore_under_a_live_shim_is_not_vouched_for,
         a_restore_is_noticed_once_the_counter_has_advanced,
         a_restore_that_is_under_way_when_the_job_ends_is_noticed,
+        a_restore_that_leaves_the_tripwire_out_is_noticed,
         a_job_whose_folder_was_moved_is_not_vouched_for,
         a_copy_of_the_folder_attaches_to_the_originals_shim,
         a_stopped_copy_counts_and_kills_only_the_tasks_that_it_took_over,
@@ -359,6 +360,26 @@ fn a_restore_that_is_under_way_when_the_job_ends_is_noticed() {
     let done = rig.next();
     assert_eq!(fs::read(rig::folder(&done.output).join("out/data")).unwrap(), b"1\n");
     assert_eq!((done.end, done.remarks.unvouched), (End::Exited(0), true));
+}
+
+fn a_restore_that_leaves_the_tripwire_out_is_noticed() {
+    let restores = [
+        ("cp -aT lab/old worker/run/work/0", true),
+        ("tar -C lab/old -c . | tar -C worker/run/work/0 -x", true),
+        ("cp -a lab/old/*/. worker/run/work/0/*", true),
+        ("chmod -R go-rwx worker; cp -al worker/run/work/0 lab/links", false),
+    ];
+    for (restore, is_lost) in restores {
+        let rig = Rig::new(1);
+        let script = "step() { echo $1 >>data; touch $LAB/$1; until [ -e $LAB/go$1 ]; do sleep 0.01; done; }; \
+            step 1; step 2; cp -p data ../copy; touch -d 2020-01-01 ..";
+        rig.script(1, script, "");
+        until(|| rig.lab().join("1").exists());
+        shell(rig.top(), "cp -a worker/run/work/0 lab/old; sleep 0.3; touch lab/go1");
+        until(|| rig.lab().join("2").exists());
+        shell(rig.top(), &format!("{restore}; sleep 2; touch lab/go2"));
+        assert_eq!(rig.next().remarks.unvouched, is_lost, "{restore}");
+    }
 }
 
 /// The task's paths still have the old name, so what it writes by them is in no result.

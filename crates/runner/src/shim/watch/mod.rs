@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use sealrun_protocol::{Now, job::Span};
 
-use super::folder_check::{Counter, Pinned};
+use super::folder_check::{Counter, OutFolder};
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
@@ -85,6 +85,9 @@ pub fn watch(
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.announce(None);
     watch.check_folder();
+    if watch.out.is_missing() {
+        watch.verdict.handle_replaced();
+    }
     let is_bare = watch.remove_if_bare();
     // Removing folders costs as much as making them, but storing may wait for a full disk.
     watch.turn = None;
@@ -124,7 +127,7 @@ struct Watch<'a> {
     logs: Logs,
     workspace: PathBuf,
     counter: Counter,
-    out: Pinned,
+    out: OutFolder,
     began: Instant,
     /// With the time to give it up.
     turn: Option<(Instant, Turn)>,
@@ -357,6 +360,9 @@ impl Watch<'_> {
     fn check_folder(&mut self) {
         if self.out.is_replaced() {
             self.verdict.handle_replaced();
+        }
+        if self.out.advance_stamp() {
+            self.verdict.handle_overwritten();
         }
     }
 
