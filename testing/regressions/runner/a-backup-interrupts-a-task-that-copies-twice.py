@@ -13,7 +13,9 @@ def attempt(before, after):
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until((rig.lab / "at").exists, "the first step")
         if not CONTROL:
-            subprocess.run(["rsync", "-a", rig.dir / "w", rig.dir / "w.jobs", rig.dir / "backup"], capture_output=True)
+            subprocess.run(
+                ["rsync", "-a", rig.dir / "w", rig.dir / "w.jobs", rig.dir / "backup"], capture_output=True
+            )
         time.sleep(3)
         (rig.lab / "go").touch()
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "30s")

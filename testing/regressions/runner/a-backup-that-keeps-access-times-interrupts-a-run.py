@@ -31,7 +31,7 @@ done"""
 
 def list_then_read(rig, flags):
     """Backups list a folder some time before they reach each file in it."""
-    files = [path for path in rig.folders["w"].rglob("*") if path.is_file()]
+    files = [path for path in rig.dir.glob("w*/**/*") if path.is_file()]
     time.sleep(0.5)
     for path in files:
         with contextlib.suppress(FileNotFoundError), open(os.open(path, os.O_RDONLY | flags), "rb") as file:

@@ -30,7 +30,10 @@ def case_backups_do_not_harm_a_run():
         until((rig.lab / "began").exists, "the start")
         time.sleep(2.1 - time.time() % 1)
         if not CONTROL:
-            subprocess.run(["tar", "-cf", rig.dir / "backup.tar", rig.folders["w"], f"{rig.folders['w']}.jobs"], capture_output=True)
+            subprocess.run(
+                ["tar", "-cf", rig.dir / "backup.tar", rig.folders["w"], f"{rig.folders['w']}.jobs"],
+                capture_output=True,
+            )
         time.sleep(3)
         (rig.lab / "go").touch()
         job = rig.job("wait", "w/FC1", "--wait", "30s")
