@@ -21,6 +21,13 @@ def case_a_clone_waits_until_the_original_has_let_go_of_the_instrument():
         dial_directly(rig, folder)
         line.rtt_s = 0.6
         start_under(rig, "clone", folder, *OTHER_MACHINE)
+        if not TRIGGER:
+            # A copy of the files knows that it is one.
+            has_pause = lambda: (
+                '"drive"' in rig.cli("worker", "status", "--json", "--dir", folder, ok=False).stdout
+            )
+            until(has_pause, "the copy's pause")
+            rig.cli("worker", "resume", "--dir", folder)
         job = rig.job("wait", second, "--wait", "30s")
         need(
             not rig.starts()["clash"],

@@ -141,8 +141,11 @@ fn a_fenced_copy_kills_its_task_before_the_clone_uses_the_slot() {
     lab.copy("lab", "clone");
     lab.worker.signal(Signal::CONT);
     let _clone = lab.spawn("worker run --dir clone");
-    lab.run("wait lab/b").exits(0);
     lab.run("wait lab/a").exits(12);
+    let status = lab.run("worker status --dir clone --json").json();
+    assert_eq!(status["pauses"][0]["task"], "sole");
+    lab.run("worker resume --dir clone").exits(0);
+    lab.run("wait lab/b").exits(0);
     lab.worker.finish().exits(1);
     assert!(!is_alive(lab.task_pid("a")));
 }
