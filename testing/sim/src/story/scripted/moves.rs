@@ -14,21 +14,21 @@ use sealrun_worker::Command;
 
 #[test]
 fn a_recovered_worker_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
-    take_over_from_a_run(|_, _| Site::empty())
+    take_over_from_a_run(0, |_, _| Site::empty())
 }
 
 #[test]
 fn a_clone_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
-    take_over_from_a_run(|before, _| before)
+    take_over_from_a_run(0, |before, _| before)
 }
 
 #[test]
 fn a_copy_that_lacks_nothing_leaves_an_instrument_to_the_lost_job() -> Result<(), Violation> {
-    take_over_from_a_run(|_, during| during)
+    take_over_from_a_run(1, |_, during| during)
 }
 
 /// `choose` is given copies of the folder from before the run and from during it.
-fn take_over_from_a_run(choose: fn(Site, Site) -> Site) -> Result<(), Violation> {
+fn take_over_from_a_run(machine: usize, choose: fn(Site, Site) -> Site) -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
     let copy = |story: &Story| story.world.copies[0].as_ref().expect("the original").site.copy();
     let early = copy(&story);
@@ -41,11 +41,15 @@ fn take_over_from_a_run(choose: fn(Site, Site) -> Site) -> Result<(), Violation>
     let before = spawned(&story);
     submit(&mut story);
     story.step_until(|story| spawned(story) > before)?;
-    story.world.install(0, choose(early, copy(&story)));
+    story.world.install(machine, choose(early, copy(&story)));
+    if machine != 0 {
+        story.world.switch_off(WORKER);
+        story.world.switch_on(Who::Copy(machine));
+    }
     let next = submit(&mut story);
     story.world.run_for(60 * SECOND)?;
     assert!(story.state(next).is_none());
-    story.world.end_a_pause(0);
+    story.world.end_a_pause(machine);
     story.step_until(|story| story.state(next).is_some())
 }
 
