@@ -1,6 +1,10 @@
 """Restores of a part of a running job's folders, from a backup of the run folder."""
 
-from rig import *
+import os
+import subprocess
+import time
+
+from rig import Rig, need, shell_task, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
 # A task's first step, its second, and its whole result.
