@@ -13,7 +13,7 @@ REWRITE = "echo 0000 > counts", "echo 1234 > counts", {"counts": "1234\n"}
 DELETE = "echo bad > tile1; echo ok > tile2", "rm tile1", {"tile2": "ok\n"}
 
 
-def is_noticed(restore, steps, pause=0.2):
+def is_noticed(restore: str, steps: tuple[str, str, dict[str, str]], pause: float = 0.2) -> None:
     """`restore` runs in the run folder after the second step. `$OLD` is that folder after the first."""
     first, second, whole = steps
     with Rig() as rig:
