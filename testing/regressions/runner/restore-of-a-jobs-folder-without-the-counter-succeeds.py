@@ -1,6 +1,7 @@
 """A running job's folder is restored, and the shim's counter is not. The control restores nothing."""
 
 from restores import *
+from rig import main
 
 
 def case_all_but_the_counter():

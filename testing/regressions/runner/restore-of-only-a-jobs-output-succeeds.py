@@ -1,6 +1,7 @@
 """Nothing above a running job's `out` is restored, from a backup of the run folder. The control restores nothing."""
 
 from restores import *
+from rig import main
 
 
 def case_a_file_that_the_task_had_deleted_comes_back():
