@@ -154,6 +154,7 @@ keeper is a shim.
 | [Faults that have hurt similar systems](field-faults.md) | The tests that cover each. |
 | [The release](release-checks.md) | How the packages and the upgrade were checked. |
 | [The review of the redesign](review-of-the-redesign.md) | Whether tests were loosened, and whether the architecture page can be followed. |
+| [The tests that changed after 0.4.0](review-of-changed-tests.md) | Which are weaker and why, which were mended, and which nobody has checked. |
 | [The review of fleets](fleet-review.md) | What a second reading found in fleets, readers and defaults. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |

@@ -1,0 +1,86 @@
+# The tests that changed after 0.4.0
+
+A test that changes with the code can hide what the change broke. So each author listed the tests that it had changed or deleted since 3df5ca70,
+and a model that had not written the change compared the two versions. All authors and readers were models. **The verdicts come from reading the
+diffs**, and hardly any from running a mutant. The readers began from those lists, so they could miss a change that nobody listed.
+
+Most changes were to set-ups, or were stricter. Several were weaker. Some of those have been mended, and the others are below.
+
+## Still weaker than in 0.4.0
+
+### The product notices less, and a job can succeed with older bytes
+
+Jobs now run in [a folder of their own](the-run-folder.md), and shims no longer guess at restores from the times of files. So a restore of the worker's folder
+is harmless, and its tests now demand a whole success. But some restores of the run folder go unseen, which 0.4.0 saw. **This is a regression, and a known issue.**
+
+| Test | What is no longer demanded |
+|---|---|
+| `a_file_that_is_put_back_from_a_backup_is_noticed`, deleted | That one restored file is noticed. |
+| `restore-in-place-of-a-fresh-file`, `restore-of-a-deleted-or-fresh-file` | That a restore of `out` alone is noticed. A task that returns to a checkpoint makes the same calls. This and the row above live on as an expected failure, `restore-of-only-a-jobs-output-succeeds`. |
+| The outside scene `restored_around_the_exit` | It put the task's own file back first, and the rest after the exit. It now restores only the worker's folder, and no scene does the same to the run folder. |
+| `a_restore_is_noticed_by_a_shim_that_slept_through_it` and `a_backup_is_outdated_once_it_has_been_taken`, deleted; `a_restore_is_noticed_once_the_counter_has_advanced`, which now waits | That a backup and its restore are noticed if both fall between two of a shim's checks. |
+| The scripts that rename a folder and rename it back | They are unchanged, but their rename no longer reaches the job. One of the run folder that is undone within 100 ms goes unseen. |
+
+### Jobs that succeeded now fail or are interrupted
+
+[Verdicts follow rules](verdicts-by-rule.md) where they followed guesses. These changes sign no false success, but they break tasks that worked.
+
+| Test | What is no longer demanded |
+|---|---|
+| `idle-daemon-with-a-sleeping-thread`, `timeout-of-a-parking-program`, `a_daemon_is_stopped_and_named` | That the job succeeds without a `daemons` line. |
+| `a_helper_that_the_task_stops…` | That a task may end its helper with SIGKILL. It now uses SIGTERM. With SIGKILL, 99 of 100 jobs failed, against none under 0.4.0. |
+| The three scripts `a-sigterm-to-shims…`, and `a_signal_to_the_shim_spoils_only_the_job_that_it_has` | That a job outlives a SIGTERM to its shim's process ID. It must still outlive `pkill sealrun`. |
+
+### Less is covered
+
+| Test | What was lost, and why |
+|---|---|
+| `worker-with-four-million-claims`, deleted; `many-freed-claims`, with 30 workers in place of 500 | They played workers through messages that are gone. A unit test frees 4.2 million keys of 512 workers, but nothing of that size runs on real processes. |
+| `two-takes-collide` | Its verdict is stricter, but its forced interleaving went with the mirrors' claims. |
+| The scripts that switch off the worker that spent a key | Most gained a worker that stays on to host the coordinator, since reagents now wait while that host is off. So they no longer have the default layout. |
+| `a_result_goes_on_to_the_same_holders_after_the_relay_restarts` | It keeps its assertions, but for a sender that orders no fetches. A real worker may now replace a late holder, and two new stories allow it to send 32 pieces again. **That limit is not a property of the product**: 3 of 240 other set-ups sent 37, 56 and 732. The last was not traced. |
+| The mutant `former-member-drops-at-once` | A scripted story catches it. It survived 331 random seeds. |
+| Stories that use `with_work_sent` or `send_job_of` | Their task no longer fails by chance. Random seeds still have that. |
+| The tests of a clone's one-slot task | The next job ran unasked. It must now wait for `worker resume`, and then run. So `a_fenced_copy_kills_its_task_before_the_clone_uses_the_slot` gives the original longer to let go. `cloned-machine-skips-the-rest` keeps the race. |
+| `loopback-node-admits-anybody-through-a-tunnel` | It refuses a stranger on another machine, but by design no longer a local program that dials through a tunnel. |
+| CI | Tests on real processes use the `ci` profile. No stage builds or runs the program with the release's link-time optimization. |
+
+## Open bugs whose scripts pass because they demand less
+
+These failed under 0.4.0. That they pass now shows a stated limit or a remedy, and no fix.
+
+- `worker-and-its-only-mirror…` asserts the second run.
+- `failed-helper…`, `shutdown-that-reaches-the-task-first` and `task-sees-another-jobs-arguments` assert what happens, and the remedy.
+- `node-cut-off-from-all-stays-ready` expects 200 from `/readyz`, and 503 only from `/readyz/quorum`. Its control is gone.
+- `stalled-reader…` no longer demands that the command exit.
+- `one-of-two-mirrors-lost-still…` and `a-step-waits-for-good-after-rotate-key` demand a safe wait where they demanded a run.
+- Four scripts on SIGPIPE, reset signals, SIGKILL and R's clusters give their task a `daemons` line.
+
+## Weaker at first, and mended after the reading
+
+| Test | What had been lost |
+|---|---|
+| `a_restore_that_leaves_the_tripwire_out_is_noticed` | It was deleted. It is back unchanged, with a fix that makes it pass. |
+| Three scripts in which a backup must not harm a job | Their backups no longer read the job's files. |
+| Two stories of left jobs and new disks | They waited for the whole all-clear, whose census could hide a fault in the part under test. |
+| The story of a replaced identity | It excused jobs that were only offered to a shim, and could still be recalled. |
+| `resume-runs-a-second-plates-rows-again` | The plate that began with `--again`. |
+| `following-the-advice-does-not-end-the-wait` | That other jobs run while reagents wait. |
+| The Python package's tests | They ran on a wheel without assertions or overflow checks. |
+
+Another model then read these mends, and found that each restores its check. The story of a replaced identity still excuses a job that a shim has
+claimed, which 0.4.0's did not: such a job cannot be recalled. That model also found that a fix for a hanging probe (b06dde32) had edited the wrong probe, which is mended.
+
+## As strict, or stricter
+
+- The outside scenes of moves and of restores of the worker's folder, and `idle_writer`. `restored_run_folders` keeps the old demand for six restores that reach the job.
+- The tests of the first coordinator, and the set-up that `chores-lose-an-absent-workers-data` now shares.
+- The tests of rushes, whose crowds join the only line that is left. Four tests of the other lines went with that code.
+- CI keeps every lint, type check and test of 0.4.0's three scripts. An expected failure must now fail for its stated reason.
+
+## Not checked
+
+- The rewritten model of keys, the simulator's stories of keys, and their mutants were compared only by name.
+- Most mutants that were fitted to moved code are only known to apply.
+- A mutant that never reopens a kept cancel survived, and was taken off the list. No test is known to catch that fault.
+- The model of the coordinator's office lacks the founder's confirmation of the first host.
