@@ -45,6 +45,20 @@ is harmless, and its tests now demand a whole success. But some restores of the 
 | `loopback-node-admits-anybody-through-a-tunnel` | It refuses a stranger on another machine, but by design no longer a local program that dials through a tunnel. |
 | CI | Tests on real processes use the `ci` profile. No stage builds or runs the program with the release's link-time optimization. |
 
+### The simulator's stories of a fleet's keys
+
+These were rewritten for the coordinator. The check that no key starts twice, the limit on waits, and the races, cancels and frees after the storms are kept.
+Lies, moves, recoveries and two more checks are new, and stories of restored nodes now demand a conflict. These parts are weaker:
+
+- Every seed lost, restored or cloned a disk. Half of them now meet a lying relay instead. By the dice's weights, a node's disk is lost in 14% of seeds where it was 50%,
+  and a worker is restored or cloned in 36% where it was 50%. Cuts from a mirror have under half their share.
+- Every storm ends with both administrators storing the roster again and announcing it twice, even if nobody lied or appointed. So no storm shows that a fleet recovers
+  with no administrator. After rival appointments, the story may also recover the coordinator.
+- A conflict may now name the job's own worker, if another request had that key there. One story needs that, but all allow it.
+- A calm no longer waits to see that no pause comes later.
+- No scripted story has five nodes, or reboots two nodes within milliseconds. A hidden use of a ticket is now only scripted.
+- The request that two processes send goes to the coordinator's own host, so that case is not tried on another worker.
+
 ## Open bugs whose scripts pass because they demand less
 
 These failed under 0.4.0. That they pass now shows a stated limit or a remedy, and no fix.
@@ -68,8 +82,8 @@ These failed under 0.4.0. That they pass now shows a stated limit or a remedy, a
 | `following-the-advice-does-not-end-the-wait` | That other jobs run while reagents wait. |
 | The Python package's tests | They ran on a wheel without assertions or overflow checks. |
 
-Another model then read these mends, and found that each restores its check. The story of a replaced identity still excuses a job that a shim has
-claimed, which 0.4.0's did not: such a job cannot be recalled. That model also found that a fix for a hanging probe (b06dde32) had edited the wrong probe, which is mended.
+Another model then read these mends, and found that each restores its check.
+It also found that a fix for a hanging probe (b06dde32) had edited the wrong probe, which is mended.
 
 ## As strict, or stricter
 
@@ -80,7 +94,7 @@ claimed, which 0.4.0's did not: such a job cannot be recalled. That model also f
 
 ## Not checked
 
-- The rewritten model of keys, the simulator's stories of keys, and their mutants were compared only by name.
+- The rewritten model of keys, and the simulator's mutants of keys, were compared only by name.
 - Most mutants that were fitted to moved code are only known to apply.
 - A mutant that never reopens a kept cancel survived, and was taken off the list. No test is known to catch that fault.
 - The model of the coordinator's office lacks the founder's confirmation of the first host.
