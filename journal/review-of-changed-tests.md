@@ -88,6 +88,7 @@ It also found that a fix for a hanging probe (b06dde32) had edited the wrong pro
 ## As strict, or stricter
 
 - The outside scenes of moves and of restores of the worker's folder, and `idle_writer`. `restored_run_folders` keeps the old demand for six restores that reach the job.
+- `restored_run_folders` now demands a wait for `worker resume` after both swapped folders, and then the same result.
 - The tests of the first coordinator, and the set-up that `chores-lose-an-absent-workers-data` now shares.
 - The tests of rushes, whose crowds join the only line that is left. Four tests of the other lines went with that code.
 - CI keeps every lint, type check and test of 0.4.0's three scripts. An expected failure must now fail for its stated reason.
@@ -96,5 +97,6 @@ It also found that a fix for a hanging probe (b06dde32) had edited the wrong pro
 
 - The rewritten model of keys, and the simulator's mutants of keys, were compared only by name.
 - Most mutants that were fitted to moved code are only known to apply.
+- One case of the expected failure `dead-own-mirrors-serve-a-replaced-outcome` fails only for a missing note. A second outcome there would pass as expected too.
 - A mutant that never reopens a kept cancel survived, and was taken off the list. No test is known to catch that fault.
 - The model of the coordinator's office lacks the founder's confirmation of the first host.

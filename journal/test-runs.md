@@ -1,6 +1,6 @@
 # Runs of the fault tests
 
-These are the full-size runs that were made between the releases 0.1.0 and 0.2.0, or before them, with the limits that they missed.
+These are the runs of the fault tests, oldest first, with the limits that they missed.
 [Testing](../docs/testing.md) says how to repeat them.
 
 ## The lab
@@ -332,3 +332,58 @@ At b76c22b5, 5,000 seeds of the claims story and 4,000 of the fleet story passed
 
 A model that wrote none of the code checked 12 records of runs under faults, six at ef842f0f and six at 83ca26b0: 34,819 commands, 11,596 accepted jobs and 540 faults.
 No job or key ran twice, and no confirmed result was lost or changed. It found five bugs, which are all open.
+
+## Records under faults at 915f1973
+
+A model that wrote none of the code recorded every command and its answer while machines failed under load, and checked the record against the promises. The build had the `ci` profile
+and every fix up to that commit. All runs shared six cores of a busy machine, and none was repeated to make it pass. The recorder is not in this repository.
+
+**No job or key ran twice, and no confirmed result was lost or changed.** One run with a stepping clock [failed its check](#expired-requests-ran-after-a-clock-took-back-a-jump).
+
+Each of five runs had three workers in a fleet, two outside it, and twelve threads of users for 120 s. The faults were kills, pauses, reboots, power cuts that drop unsynced writes,
+partitions, full disks, and disks that were wiped, restored, rolled back or cloned, one at a time. Some links also dropped, replayed and damaged messages, and some commands were killed.
+Afterwards, nodes' disks were replaced in turn, every worker was rebuilt from its mirrors, and results were fetched into new homes.
+
+| Run | Commands | Accepted jobs | Interrupted | Faults under load | Disks wiped afterwards | Results compared | Violations |
+|---|---|---|---|---|---|---|---|
+| Three nodes | 5,424 | 1,416 | 3 | 42 | 14 | 2,580 | 0 |
+| More faults of disks, and fewer others | 5,218 | 1,310 | 0 | 20 | 14 | 2,215 | 0 |
+| Contested keys and cancels | 4,878 | 974 | 2 | 37 | 14 | 1,228 | 0 |
+| Four nodes | 5,439 | 1,516 | 0 | 25 | 10 | 2,734 | 0 |
+| A lab's own mirrors too | 5,836 | 1,558 | 2 | 36 | 14 | 2,965 | 0 |
+| All | 26,795 | 6,774 | 7 | 160 | 66 | 11,722 | 0 |
+
+| Promise | What was checked |
+|---|---|
+| P1 | A counter outside the workers has one start at most for each job, intent and key. All 652 spent keys that went to another worker were conflicts. |
+| P2 | Each accepted job has one outcome, which agrees with its task's own report. Only a crash or a disk's fault interrupted one. |
+| P3 | All answers about a job have the same digests, also in 2,134 fetches with every worker off. |
+| P4 | Nothing ran that was refused, unapproved or sent after a revocation. Another run, below, forged and replayed requests. |
+| P5 | Saved files, logs and inputs have the hashes that the task reported. |
+| P6 | The above hold across the faults, left jobs were taken, and every queue drained. |
+
+The recorder was fitted to the product in two ways. A lost disk now includes the run folder, and a restore restores, loses or keeps that folder at random. While the coordinator's
+host is off, a spent key may wait, and must be a conflict once the host is back; 120 were tried so. The checker caught all 16 errors that were planted in a record.
+Two trial records on earlier builds had no violation either.
+
+Two more runs, with 574 jobs, replaced or retired nodes' disks at the first all-clear while workers came and went. Both held. In another, a client with none of sealrun's code sent
+11,786 requests over 20 faked days, many of them forged, held back or replayed. Only the 1,200 good ones ran, once each.
+
+### Expired requests ran after a clock took back a jump
+
+That client's second run stepped only the worker's wall clock: a day ahead twenty times, and back nine times, by 5 minutes to 30 days. **It failed: 25 requests ran whose deadlines the
+worker's time had passed.** Two repeats with more logging, whose random choices differed, had 19 on this build and 15 on 0.4.0. With fixed steps and no other fault, both had 12.
+
+So it is no regression. It fits [the rule](../docs/spec/protocol.md) that a jump which is taken back, and which the mirrors never showed, does not count against a deadline.
+We did not trace each request. The check judges by the worker's time, so it and that rule disagree, and neither was changed.
+
+### What these records do not cover
+
+- F1 and F3 at their sizes, months of F2, results over 50 MB, waits, and separate machines.
+- A relay or mirror that lies, two disks lost at once, and nodes that return after they were forgotten.
+- Moving the coordinator, or recovering it on another worker. Its host was only killed and rebuilt.
+- Restores under a running task, and tasks that leave processes behind.
+- Upgrades, mixed releases, edited sheets, synchronised homes, the Python package, Windows and macOS.
+- Retention under this load. Signatures were checked independently only in the runs with faked days.
+
+The README's known issues lie in these gaps, so the records say nothing against them.
