@@ -187,7 +187,7 @@ def restored_run_folders(rig: Rig) -> None:
     _set_up(rig)
     folder = rig.workers["w0"].folder
     for run in _restore_in_every_way(rig, [folder, folder.with_suffix(".jobs")]):
-        if run.tag == "swapped-before":  # No trace of the job is left, so it may be running elsewhere.
+        if run.tag.startswith("swapped"):  # The folder is a copy, so the job may be running elsewhere.
             run.resume_its_task()
         run.finish(must_succeed=False)
 
