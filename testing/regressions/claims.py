@@ -30,6 +30,9 @@ def read_invitation(text):
     return wire.decode(base64.urlsafe_b64decode(text.removeprefix("sealrun-fleet-invite-") + "==")[:-4])
 
 
+NOT_NOW = 0
+
+
 class Member:
     """Reads the roster with an invitation, from a relay of one node."""
 
@@ -65,8 +68,13 @@ class Member:
 
     def claim(self, identity, host, key, turn):
         """Asks the coordinator on that worker to hold and spend the key, and returns its answer."""
+        # The roster keeps past appointments too, which get "not now".
+        appointments = [number for number, fact in self.facts.items() if fact[0] == APPOINTMENT]
+        answers = [self.claim_under(it, identity, host, key, turn) for it in appointments]
+        return next((it for it in answers if it[0] != NOT_NOW), answers[0])
+
+    def claim_under(self, appointment, identity, host, key, turn):
         host = from_text(self.rig.cli("worker", "address", "--dir", self.rig.dir / host).stdout.strip())
-        appointment = next(number for number, fact in self.facts.items() if fact[0] == APPOINTMENT)
         call = [random.getrandbits(64), appointment, [0, [turn, 1000, False, [], None, [key], [key]]]]
         with link.dial([f"--relay={self.rig.urls[0]}"], identity) as line:
             session = Session(identity, host, line.look_up(host)[1])
