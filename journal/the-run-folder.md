@@ -48,3 +48,16 @@ succeed. The shim holds the removed folder open, and its time shows that nothing
 
 The counter lies outside the job's folder, so at first a restore of that folder alone went unseen. The shim now also touches a link there. That
 costs each job a link and an unlink, which we have not measured. [A restore of `SEALRUN_OUT` alone](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md) is still unseen.
+
+## The cost in a flood
+
+`sealrun-lab bench --nodes 3 --jobs 100000`, in release builds on 32 idle cores, three runs each in turn. Every job ran once.
+
+| | 0.4.0 | 8ba85dd5 |
+|---|---|---|
+| A result at p99, s | 26.8, 25.6, 33.2 | **30.7, 40.2, 40.8** |
+| CPU for a job in workers and tasks, ms | 2.4, 2.4, 3.4 | **3.5, 4.8, 4.9** |
+| In nodes | 0.70, 0.62, 0.73 | 0.76, 0.91, 0.95 |
+
+That compares all changes between the two commits, and has not been traced. Most of the rise is in workers and tasks, so each job's folders and
+its link are the first suspects.
