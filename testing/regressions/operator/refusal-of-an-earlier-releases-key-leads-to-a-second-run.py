@@ -18,8 +18,9 @@ def case_a_spent_key_is_a_conflict_in_the_whole_fleet():
         rig.cli("run", "seq", "reagent", "tag=FC1", "--key", "40.000", user="ada")
         module.BINARY = NEW
         rig.kill("relay0"), rig.start_relay(0)
-        for worker in ("hub", "seq", "seq2"):
+        for worker in ("seq", "seq2"):
             rig.kill(worker), rig.start_worker(worker)
+        rig.kill("hub"), threading.Timer(2, rig.start_worker, ["hub"]).start()  # --wait must cover this.
         rig.cli("fleet", "coordinator", "hub", "--wait", "30s")
         rig.cli("fleet", "status", "--wait", "30s")
         run = lambda key: rig.job(

@@ -19,7 +19,7 @@ impl Admin<'_> {
     pub async fn coordinator(&mut self, args: args::Coordinator) -> Result<ExitCode> {
         let args::Coordinator { worker, recover, without, wait } = args;
         match &worker {
-            Some(worker) => self.appoint(worker, recover).await?,
+            Some(worker) => self.appoint(worker, recover, wait).await?,
             None => self.fleet.repair().await?,
         }
         if !without.is_empty() {
@@ -87,9 +87,9 @@ impl Admin<'_> {
         }
     }
 
-    async fn appoint(&mut self, worker: &str, recover: bool) -> Result<()> {
+    async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
         let address = self.find(worker).await?;
-        let reports = self.client.confirm_roster(&mut self.fleet, &[address], None).await?;
+        let reports = self.client.confirm_roster(&mut self.fleet, &[address], wait).await?;
         ensure!(
             reports[0].is_some(),
             "{worker} does not answer, so nothing was changed. Start it first"
