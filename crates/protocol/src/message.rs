@@ -75,9 +75,9 @@ pub enum ClientMessage {
     /// opening, and gets no answer.
     #[n(16)]
     Mailbox(#[n(0)] MailboxKey),
-    /// Has a worker read its fleet's roster, if it lacks any of these facts. The number comes back.
+    /// Has a worker read its fleet's roster, if it lacks any of this. The number comes back.
     #[n(30)]
-    Fleet(#[n(0)] u64, #[n(1)] Vec<crate::fleet::Mark>),
+    Fleet(#[n(0)] u64, #[n(1)] crate::fleet::Mark),
     /// For the fleet's coordinator, if this worker hosts it.
     #[n(40)]
     Coordinator(#[n(0)] Box<crate::coordinator::Call>),

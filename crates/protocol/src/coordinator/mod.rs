@@ -2,11 +2,13 @@
 //! worker. The calls travel in a session with the worker that hosts it, so the relay can only lose,
 //! delay or repeat them.
 
+mod line;
 mod names;
 
+pub use line::Line;
 pub use names::{Family, Namer};
 
-use crate::{Address, KeyName, fleet::FactId};
+use crate::{Address, KeyName, fleet::{FactId, Offer, Page}};
 use minicbor::{Decode, Encode};
 
 /// Of keys as text, in each list of a call.
@@ -44,6 +46,9 @@ pub enum Question {
     /// From an administrator: who has these keys.
     #[n(3)]
     Holders(#[n(0)] Vec<String>),
+    /// From any party, to any worker: the roster's log. It needs no appointment.
+    #[n(10)]
+    Log(#[n(0)] Offer),
 }
 
 /// Its lists take effect in this order. A worker sends it once all that led to it is committed.
@@ -52,7 +57,7 @@ pub struct Batch {
     /// From the coordinator's last answer. Each is good for one batch, so a late copy changes nothing.
     #[n(0)]
     pub turn: u64,
-    /// The [count](crate::fleet::Roster::restrictions) in the worker's roster.
+    /// The [last restriction](crate::fleet::Roster::restrictions) in the worker's roster.
     #[n(1)]
     pub restrictions: u64,
     /// Its owner has had it forget keys, so it may ask again for one that it has spent.
@@ -113,6 +118,8 @@ pub enum Answer {
     /// For each key.
     #[n(5)]
     Holders(#[n(0)] Vec<Vec<Holder>>),
+    #[n(10)]
+    Log(#[n(0)] Page),
 }
 
 /// A batch's frees and upload are committed, and so are these rulings.
@@ -181,6 +188,14 @@ pub enum Delay {
         .0.join(", ")
     )]
     Uploads(#[n(0)] Vec<String>),
+    /// With these names.
+    #[n(10)]
+    #[error(
+        "has yet to hear from the administrators {}, who may know of other workers. Each should run \
+         `sealrun fleet status`. Another can give one up with `sealrun fleet coordinator --without PERSON`",
+        .0.join(", ")
+    )]
+    Administrators(#[n(0)] Vec<String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]

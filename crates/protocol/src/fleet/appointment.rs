@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Appointment {
-    /// The greatest counts. Of two moves from one host, the one with the greater ID does.
+    /// The greatest counts.
     #[n(0)]
     pub rank: Rank,
     /// The worker's entry.
@@ -44,6 +44,13 @@ pub enum Origin {
     /// From every worker, each of which then takes no earlier coordinator's word.
     #[n(2)]
     Census,
+}
+
+impl Rank {
+    /// Names the last census, or is 0 before any.
+    pub(super) fn census(self) -> u64 {
+        self.lot
+    }
 }
 
 impl Roster {
@@ -84,11 +91,13 @@ impl Roster {
         founder.is_some_and(|it| it.addresses().contains(&address))
     }
 
-    /// Two censuses learn of each other from a worker that both wait for. The relay can show two
-    /// administrators fleets with none in common, but each of the founder's tickets comes with her earlier ones.
-    fn has_founders_worker(&self) -> bool {
-        let mut joined = self.parties(Kind::Worker).filter(|(_, it)| it.address().is_some());
-        joined.any(|(_, worker)| worker.issuer.is_some_and(|it| self.is_founder(it)))
+    /// The entries of the tickets and administrators that a census waits for.
+    pub fn awaited(&self) -> impl Iterator<Item = FactId> {
+        self.facts().filter_map(|(_, it)| if let Fact::Awaited(id) = it { Some(*id) } else { None })
+    }
+
+    pub(super) fn awaits(&self, party: FactId) -> bool {
+        self.awaited().any(|id| id == party)
     }
 }
 
@@ -97,29 +106,24 @@ impl Edit {
     pub fn appoint_coordinator(&mut self, worker: &str, recover: bool) -> Result<(), EditError> {
         let live = self.named(Kind::Worker, worker).find(|(_, it)| it.is_live());
         let (host, entry) = live.ok_or_else(|| EditError::Unknown("worker", worker.into()))?;
-        let is_there =
-            self.roster.coordinator().map(|it| it.keys.last()) == Some(entry.keys.last());
-        let is_founder = self.roster.is_founder(self.signer());
+        entry.address().ok_or_else(|| EditError::NotJoined(worker.into()))?;
         match self.roster.appointment().filter(|_| !recover) {
-            Some((_, last)) if last.origin == Origin::Ticket && !is_founder => {
-                return Err(EditError::NeedsFounder);
-            }
-            None if !(recover || is_founder || self.roster.has_founders_worker()) => {
-                return Err(EditError::NeedsFounder);
-            }
-            Some(_) if is_there => {}
+            Some((_, last)) if last.origin == Origin::Ticket => self.add_appointment(host, Origin::Census),
+            Some((_, last)) if last.host == host => {}
             Some((id, _)) => self.add_appointment(host, Origin::Move(id)),
             None => self.add_appointment(host, Origin::Census),
         }
         Ok(())
     }
 
-    /// Lets the coordinator go on without this worker's keys.
-    pub fn waive(&mut self, round: Round, worker: &str) -> Result<(), EditError> {
-        let entries = Vec::from_iter(self.named(Kind::Worker, worker).map(|(id, _)| id));
-        if entries.is_empty() {
-            return Err(EditError::Unknown("worker", worker.into()));
+    /// Lets the coordinator go on without this worker's keys, or without this administrator's word.
+    pub fn waive(&mut self, round: Round, name: &str) -> Result<(), EditError> {
+        let [entries, people] =
+            [Kind::Worker, Kind::Person].map(|kind| Vec::from_iter(self.named(kind, name).map(|it| it.0)));
+        if entries.is_empty() && people.is_empty() {
+            return Err(EditError::Unknown("worker or administrator", name.into()));
         }
+        self.stop_awaiting(&people);
         for waiver in entries.into_iter().map(|id| Fact::Waived(round, id)) {
             if self.roster.facts().all(|(_, fact)| *fact != waiver) {
                 self.insert(waiver);
@@ -134,6 +138,7 @@ impl Edit {
         let roster = &self.roster;
         if roster.is_founder(self.signer())
             && roster.parties(Kind::Worker).all(|(_, worker)| worker.address().is_none())
+            && roster.awaited().next().is_none()
             && roster.coordinator().is_none_or(|worker| !worker.is_live())
         {
             self.add_appointment(host, Origin::Ticket);
@@ -141,15 +146,24 @@ impl Edit {
     }
 
     /// Her home remembers the first use that it is shown, so she confirms only one machine.
-    pub(super) fn confirm_host_if_founder(&mut self) {
-        if let Some((host, machine)) = self.roster.unconfirmed_host()
-            && self.roster.is_founder(self.signer())
-        {
-            self.add_appointment(host, Origin::First(machine));
-        }
+    pub(super) fn confirm_host_if_founder(&mut self) -> bool {
+        let host = self.roster.unconfirmed_host().filter(|_| self.roster.is_founder(self.signer()));
+        host.map(|(host, machine)| self.add_appointment(host, Origin::First(machine))).is_some()
     }
 
-    /// Even a full roster takes it, since no reagent starts without a coordinator.
+    /// Says that the log has every worker that the signer knows of. Returns whether that was awaited.
+    pub(super) fn answer_census(&mut self) -> bool {
+        let people = self.roster.parties(Kind::Person);
+        let own = people.filter(|(_, it)| it.addresses().contains(&self.signer())).map(|it| it.0);
+        self.stop_awaiting(&Vec::from_iter(own))
+    }
+
+    fn stop_awaiting(&mut self, people: &[FactId]) -> bool {
+        let was_awaited = people.iter().any(|&id| self.roster.awaits(id));
+        self.remove(|fact| matches!(fact, Fact::Awaited(id) if people.contains(id)));
+        was_awaited
+    }
+
     fn add_appointment(&mut self, host: FactId, origin: Origin) {
         let last = self.roster.appointment().map(|(_, it)| it.rank).unwrap_or_default();
         let rank = match origin {

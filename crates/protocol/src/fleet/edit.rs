@@ -2,22 +2,14 @@
 
 use super::{
     Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Roster, Ticket,
-    sealed::{MAX_ADMINS, reader_key},
+    admin::{self, MAX_ADMINS},
+    bulletin::reader_key,
+    entry::Delta,
 };
-use crate::{Address, Identity, KeyName, Rng, Secret, codec};
+use crate::{Address, Identity, KeyName, Rng, Secret};
 use std::sync::Arc;
 
-/// How long an order, or the news of its own removal, waits for a worker that is off.
-pub(super) const GRACE_MS: u64 = 30 * 24 * 3600 * 1000;
-/// Nothing is added past this. The rest of a roster's room is for revocations and changes of key.
-const FULL_BYTES: usize = super::MAX_ROSTER_BYTES / 4 * 3;
-/// An instrument can still be paused when the roster is full.
-const FULL_FOR_ORDERS_BYTES: usize = FULL_BYTES + 8 * 1024;
-/// What sealing adds for each party.
-const PARTY_BYTES: usize = 68;
-/// What using a ticket adds.
-pub(super) const KEY_BYTES: usize = 34;
-/// The margin is for appointments that other administrators make at the same time.
+/// The margin is for appointments on another branch of the log.
 const FULL_ADMINS: usize = MAX_ADMINS * 3 / 4;
 /// Whoever has handed over their key already must be able to finish.
 const FULL_FOR_MOVED_ADMINS: usize = MAX_ADMINS * 7 / 8;
@@ -26,11 +18,11 @@ const MAX_NAME_BYTES: usize = 64;
 /// A draft, from [`Replica::edit`](super::Replica::edit). Drop it after an error.
 pub struct Edit {
     pub(super) roster: Roster,
+    /// It has every fact, until the draft is compared with those.
+    pub(super) before: Delta,
     pub(super) membership: Membership,
     pub(super) secret: Secret,
     pub(super) signer: Arc<Identity>,
-    /// The signer's key before any change of it.
-    pub(super) author: Address,
     pub(super) time_ms: u64,
     pub(super) rng: Rng,
 }
@@ -87,7 +79,7 @@ pub enum EditError {
          If the founder is gone, and `sealrun fleet status` lists every worker, add --recover"
     )]
     NeedsFounder,
-    #[error("the roster is full; start a second fleet")]
+    #[error("this fleet has had as many administrators' keys as it can; start a second fleet")]
     Full,
 }
 
@@ -131,9 +123,8 @@ impl Edit {
         if replaces.is_some() && !replace {
             return Err(EditError::PersonExists(name.into()));
         }
-        self.remove(|fact| matches!(fact, Fact::Revoked(revoked) if revoked == name));
         let is_new = self.named(Kind::Person, name).next().is_none();
-        // The name is mistyped, or the relay has withheld its entry and with that its limits.
+        // A mistyped name would get no limits.
         if is_new && *replace {
             return Err(EditError::Unknown("person", name.into()));
         }
@@ -152,7 +143,7 @@ impl Edit {
             if !self.roster.groups_of(name).is_empty() {
                 return Err(EditError::ExpiryInGroups(name.into()));
             }
-            self.end_grants_by(name, *expires_ms)?;
+            self.end_grants_by(name, *expires_ms);
         }
         Ok(ticket)
     }
@@ -172,10 +163,7 @@ impl Edit {
             names.push(who.into());
         }
         for name in names {
-            if self.named(Kind::Person, &name).any(|(_, person)| person.is_live()) {
-                self.insert(Fact::Revoked(name.clone()));
-                self.end(Kind::Person, &name)?;
-            }
+            self.end(Kind::Person, &name)?;
             self.count_revocation(&name);
         }
         Ok(())
@@ -192,12 +180,10 @@ impl Edit {
         if self.named(Kind::Person, group).next().is_some() {
             return Err(EditError::PersonAndGroup(group.into()));
         }
-        match self.roster.groups_of(person).contains(group) {
-            true => Ok(()),
-            false => {
-                self.add(Fact::Member { group: group.into(), person: person.into() }).map(drop)
-            }
+        if !self.roster.groups_of(person).contains(group) {
+            self.insert(Fact::Member { group: group.into(), person: person.into() });
         }
+        Ok(())
     }
 
     pub fn remove_from_group(&mut self, group: &str, person: &str) -> Result {
@@ -223,7 +209,8 @@ impl Edit {
         let is_dated = |it: &Grant| it.expires_ms.or(it.given_ms).is_some();
         let renews = self.roster.grants().any(|it| is_same(it) && is_dated(it));
         self.remove(|it| matches!(it, Fact::Grant(it) if is_same(it)));
-        self.add_grant(grant, renews)
+        self.add_grant(grant, renews);
+        Ok(())
     }
 
     /// Removes the grants to a person or group: all, or those that name this worker.
@@ -255,7 +242,7 @@ impl Edit {
         if self.roster.admins().count() < FULL_ADMINS { Ok(()) } else { Err(EditError::Full) }
     }
 
-    /// Moves the signer's office to their next key, which then signs this edit.
+    /// Moves the signer's office to their next key, which then signs the bulletin.
     pub fn change_key(&mut self, next: Arc<Identity>) -> Result {
         self.appoint_key(next.address(), FULL_FOR_MOVED_ADMINS)?;
         self.dismiss_keys(&[self.signer.address()]);
@@ -263,16 +250,12 @@ impl Edit {
         Ok(())
     }
 
-    pub fn order(&mut self, worker: Address, action: Action) -> Result {
-        let time_ms = self.time_ms;
-        self.remove(
-            |it| matches!(it, Fact::Order(it) if time_ms.saturating_sub(it.given_ms) > GRACE_MS),
-        );
-        self.add(Fact::Order(Order { worker, action, given_ms: time_ms })).map(drop)
+    pub fn order(&mut self, worker: Address, action: Action) {
+        self.insert(Fact::Order(Order { worker, action, given_ms: self.time_ms }));
     }
 
-    pub fn free(&mut self, worker: Address, keys: Vec<KeyName>) -> Result {
-        self.add(Fact::Freed(worker, keys)).map(drop)
+    pub fn free(&mut self, worker: Address, keys: Vec<KeyName>) {
+        self.insert(Fact::Freed(worker, keys));
     }
 
     /// The ticket's relay settings are left for the caller.
@@ -300,7 +283,7 @@ impl Edit {
             revocations: None,
             is_new: None,
         };
-        let party = self.add(Fact::Party(party))?;
+        let party = self.insert(Fact::Party(party));
         let admins = self
             .roster
             .admins()
@@ -323,23 +306,20 @@ impl Edit {
             party.revocations = party.revocations.or((kind == Kind::Person).then_some(0));
             keys.extend(party.keys.iter().filter(|&&key| key != signer));
         }
-        // Even one that another entry names too, which `apply_revocations` spares.
         self.end_office(&keys);
-        self.roster.apply_revocations();
         self.check_signer()
     }
 
     /// Their longest grants get this end, so that they are renewed too. The others never get longer.
-    fn end_grants_by(&mut self, name: &str, expires_ms: Option<u64>) -> Result {
+    fn end_grants_by(&mut self, name: &str, expires_ms: Option<u64>) {
         let end = |ms: Option<u64>| ms.unwrap_or(u64::MAX);
         let own = Vec::from_iter(self.roster.grants().filter(|it| it.to == name).cloned());
         let longest = own.iter().map(|it| end(it.expires_ms)).max().unwrap_or(0);
         let least = longest.min(end(expires_ms));
         for grant in own.into_iter().filter(|it| end(it.expires_ms) >= least) {
             self.remove(|fact| matches!(fact, Fact::Grant(it) if *it == grant));
-            self.add_grant(Grant { expires_ms, ..grant }, true)?;
+            self.add_grant(Grant { expires_ms, ..grant }, true);
         }
-        Ok(())
     }
 
     fn count_revocation(&mut self, name: &str) {
@@ -366,12 +346,11 @@ impl Edit {
             None => {}
         }
         let fleet = self.membership.fleet;
-        let (id, fact) = Admin::appoint(fleet, address, &self.signer).into_fact(fleet);
-        self.roster.insert(id, fact);
+        self.roster.apply(admin::as_roster(fleet, [Admin::appoint(fleet, address, &self.signer)]));
         Ok(())
     }
 
-    /// A ticket with no recorded issuer may be theirs. The others go as the edit is sealed.
+    /// A ticket with no recorded issuer may be theirs. The others go as the edit is ordered.
     fn end_office(&mut self, addresses: &[Address]) {
         if addresses.iter().any(|&address| self.roster.is_admin(address)) {
             self.roster.withdraw_tickets(self.time_ms, |issuer| issuer.is_none());
@@ -388,7 +367,7 @@ impl Edit {
     }
 
     /// So a fleet always has an administrator.
-    fn check_signer(&self) -> Result {
+    pub(super) fn check_signer(&self) -> Result {
         if self.roster.is_admin(self.signer.address()) {
             Ok(())
         } else {
@@ -412,18 +391,9 @@ impl Edit {
             || !is_person && self.roster.grants().any(|grant| grant.to == name)
     }
 
-    fn add_grant(&mut self, grant: Grant, renews: bool) -> Result {
+    fn add_grant(&mut self, grant: Grant, renews: bool) {
         let given_ms = (renews || grant.expires_ms.is_some()).then_some(self.time_ms);
-        self.add(Fact::Grant(Grant { given_ms, ..grant })).map(drop)
-    }
-
-    fn add(&mut self, fact: Fact) -> Result<FactId> {
-        let limit = if matches!(fact, Fact::Order(_)) { FULL_FOR_ORDERS_BYTES } else { FULL_BYTES };
-        let id = self.insert(fact);
-        let sealing = self.roster.open_keys().len() + self.roster.present(Kind::Worker).count();
-        let to_come = sealing * PARTY_BYTES + self.roster.unused_tickets().count() * KEY_BYTES;
-        let bytes = codec::encoded_len(&self.roster) + to_come;
-        if bytes > limit { Err(EditError::Full) } else { Ok(id) }
+        self.insert(Fact::Grant(Grant { given_ms, ..grant }));
     }
 
     pub(super) fn insert(&mut self, fact: Fact) -> FactId {
@@ -432,7 +402,7 @@ impl Edit {
         id
     }
 
-    fn remove(&mut self, is_meant: impl Fn(&Fact) -> bool) {
+    pub(super) fn remove(&mut self, is_meant: impl Fn(&Fact) -> bool) {
         self.roster.facts_mut().filter(|fact| is_meant(fact)).for_each(|it| *it = Fact::Removed);
     }
 }

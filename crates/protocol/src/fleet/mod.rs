@@ -1,26 +1,42 @@
-//! A fleet: workers that take their grants from one signed [`Roster`].
+//! A fleet: workers that take their grants from one [`Roster`].
 //!
-//! An administrator changes it with an [`Edit`], and leaves it sealed on the relay's mirrors. Everybody
-//! in it keeps a [`Replica`], which reads it from there. A [`Ticket`] lets one new person or worker in.
+//! The roster is what a log of signed [entries](Entry) adds up to. An administrator signs an [`Edit`], and
+//! the fleet's coordinator gives it its place. Every party keeps a [`Replica`] of the log. A [`Ticket`]
+//! lets one new person or worker in, and a [`Bulletin`] on the mirrors serves while the coordinator is off.
 
+mod access;
+mod admin;
 mod appointment;
+mod board;
+mod bulletin;
 mod edit;
+mod entry;
+mod history;
+mod log;
+mod peer;
 mod registers;
 mod replica;
 mod roster;
-mod sealed;
+mod state;
 mod ticket;
 mod unknown;
+mod upgrade;
 
+pub use access::{Access, GrantTag};
+pub use admin::Admin;
 pub use appointment::{Appointment, Origin};
+pub use bulletin::Bulletin;
 pub use edit::{Edit, EditError, Terms};
+pub use entry::{Change, Entry, Head};
+pub use history::{Mark, Saved};
+pub use peer::{Offer, Page};
 pub use registers::{
-    Cursor, Exchange, MAX_COPIES, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,
+    Cursor, Exchange, MAX_BULLETIN_BYTES, MAX_COPIES, MAX_SUCCESSIONS, Put, Query, Registers,
     Succession, Value,
 };
-pub use replica::Replica;
-pub use roster::{Action, Fact, FactId, Grant, GrantTag, Kind, Mark, Order, Party, Roster};
-pub use sealed::{Admin, SealedRoster};
+pub use replica::{Outcome, Replica};
+pub use roster::{Action, Fact, FactId, Grant, Kind, Order, Party, Roster};
+pub use state::Refusal;
 pub use ticket::{Membership, Ticket};
 
 use minicbor::{Decode, Encode};
@@ -28,7 +44,7 @@ use minicbor::{Decode, Encode};
 /// A worker's answer to [`ClientMessage::Fleet`](crate::message::ClientMessage::Fleet).
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Report {
-    /// Whether it has committed every fact that it was asked about.
+    /// Whether it has committed all that it was asked about.
     #[n(0)]
     pub confirmed: bool,
     /// Its status as JSON, for an administrator only.

@@ -1,18 +1,18 @@
 //! What a fleet's parties and a mirror say to each other, and what mirrors do. They need no
 //! session, since all of it is signed or a hint.
 //!
-//! A register is one value under the address of a key. A fleet's holds its roster, and is changed by
-//! compare and swap. Any other holds that key's succession, and is written once.
+//! A register is one value under the address of a key. A fleet's holds its bulletins. A ticket's
+//! holds its first use, for a coordinator that is off.
 
-use super::SealedRoster;
+use super::Bulletin;
 use crate::{Address, Hash, Identity, KeyProof, Label, Signature};
 use minicbor::{Decode, Encode};
 
-/// Of a sealed roster.
-pub const MAX_ROSTER_BYTES: usize = 192 * 1024;
-/// In one answer, so that it fits in a datagram beside a roster.
+/// Of one bulletin.
+pub const MAX_BULLETIN_BYTES: usize = 192 * 1024;
+/// In one answer, so that it fits in a datagram beside a bulletin.
 pub const MAX_SUCCESSIONS: usize = 128;
-/// Of a fleet's rosters that a mirror keeps side by side, none having merged the others.
+/// Of a fleet's bulletins that a mirror keeps side by side, none replacing the others.
 pub const MAX_COPIES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -22,42 +22,35 @@ pub struct Query {
     /// Tried first.
     #[n(1)]
     pub put: Option<Put>,
-    /// Rosters that need not be sent.
+    /// Bulletins that need not be sent.
     #[n(2)]
     pub known: Vec<Hash>,
     #[n(3)]
     pub successors_of: Vec<Address>,
-    /// The mirrors whose answers will be counted.
-    #[n(4)]
-    pub voters: Vec<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Put {
     #[n(0)]
-    Roster(#[n(0)] SealedRoster),
+    Bulletin(#[n(0)] Bulletin),
     #[n(1)]
     Succession(#[n(0)] Succession),
 }
 
-/// A mirror's answer, sent once all of it is synced. It is repeated for each roster that is sent.
+/// A mirror's answer, sent once all of it is synced. It is repeated for each bulletin that is sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Registers {
-    /// Of the roster that the mirror votes for.
+    /// Of the bulletins that the mirror holds.
     #[n(0)]
-    pub digest: Option<Hash>,
+    pub digests: Vec<Hash>,
     #[n(1)]
-    pub roster: Option<SealedRoster>,
-    /// Those that the mirror knows to be chosen, each with the time by which it, or a majority, had it.
+    pub bulletin: Option<Bulletin>,
     #[n(2)]
-    pub successions: Vec<(u64, Succession)>,
-    /// Of further rosters that it has from its peers, any of which may have been confirmed.
+    pub successions: Vec<Value>,
+    /// Its disk is not new or restored, or has read every other mirror since.
     #[n(3)]
-    pub others: Vec<Hash>,
-    /// If the query put a succession: the successor of that key which the mirror votes for.
-    #[n(4)]
-    pub vote: Option<Address>,
+    pub has_vote: bool,
 }
 
 /// How one mirror reads another's registers.
@@ -105,12 +98,12 @@ pub struct Cursor {
 #[cbor(flat)]
 pub enum Value {
     #[n(0)]
-    Roster(#[n(0)] SealedRoster),
-    /// The mirror's vote, with the time at which it got it.
+    Bulletin(#[n(0)] Bulletin),
+    /// With the time at which the mirror got it.
     #[n(1)]
     Succession(#[n(0)] u64, #[n(1)] Succession),
-    /// Likewise, once a majority is known to have voted for it. It replaces any vote. Last comes
-    /// the time by which that majority had voted, which releases up to 0.3.0 did not record.
+    /// Likewise, where a release up to 0.4.0 had found a majority for it. Last comes the time by
+    /// which that majority had it, if that was recorded.
     #[n(2)]
     Chosen(#[n(0)] u64, #[n(1)] Succession, #[n(2)] Option<u64>),
     #[n(3)]
@@ -127,11 +120,21 @@ pub struct Succession(
     Option<Signature>,
 );
 
+impl Put {
+    pub fn bulletin(&self) -> Option<&Bulletin> {
+        if let Self::Bulletin(bulletin) = self { Some(bulletin) } else { None }
+    }
+}
+
 impl Value {
+    pub fn succession(&self) -> Option<&Succession> {
+        if let Self::Succession(_, it) | Self::Chosen(_, it, _) = self { Some(it) } else { None }
+    }
+
     /// The address of its register.
     pub fn key(&self) -> Option<Address> {
         match self {
-            Self::Roster(roster) => roster.fleet(),
+            Self::Bulletin(bulletin) => bulletin.fleet(),
             Self::Succession(_, it) | Self::Chosen(_, it, _) => Some(it.from()),
             Self::Claims(_) => None,
         }

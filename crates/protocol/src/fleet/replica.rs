@@ -1,490 +1,591 @@
-//! One party's copy of a roster, and the rounds of queries to the mirrors that keep it up to date.
+//! One party's copy of its fleet's log, and the steps that keep it up to date.
+//!
+//! An errand reads the mirrors' bulletins, orders what is this party's to order, and levels its log
+//! with the coordinator's. One that changes something then tells the mirrors.
 
 use super::{
-    Edit, Fact, Membership, Party, Put, Query, Registers, Roster, SealedRoster, Succession,
-    sealed::{Admin, reader_key},
-    ticket::admins_only,
+    Admin, Bulletin, Change, Edit, Entry, Fact, Head, Kind, Mark, Membership, Offer, Page, Party,
+    Put, Query, Refusal, Registers, Roster, Saved, Succession, Value, admin,
+    board::Board,
+    bulletin::{MAX_LEFT_BYTES, News, reader_key},
+    entry::{Delta, fitting},
+    history::History,
+    peer::{Heard, MAX_CHANGES, PAGE_BYTES, Patience, Peer},
+    upgrade,
 };
 use crate::{
-    Address, Envelope, Hash, Identity, Now, Rng, Secret, backoff, codec, quorum,
-    route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
+    Address, Hash, Identity, Now, Rng, Secret, backoff, codec,
+    limits::MAX_LIFETIME_MS,
+    route::{LinkCommand, LinkEvent},
 };
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     sync::Arc,
     time::Duration,
 };
 
-const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// Writers that have collided wait about this long for each collision.
-const BACKOFF: Duration = Duration::from_millis(30);
-/// A mirror that has missed up to so many edits can tell that a roster has merged its own.
+const FOR_A_READ: Patience = Patience(Duration::from_secs(5), Duration::ZERO);
+/// A coordinator that the relay calls absent may only be dialling again.
+const FOR_A_CHANGE: Patience = Patience(Duration::from_secs(10), Duration::from_secs(2));
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// A mirror that has missed up to so many bulletins can tell that a new one replaces its own.
 const MAX_FOREBEARS: usize = 32;
+/// Of the tickets whose left uses one query asks about. The holder of any other can join again.
+const MAX_TICKETS: usize = 6144;
 
 /// Start it with [`Self::read`], [`Self::publish`] or [`Self::hand_over`]. Then feed it with
-/// `handle_*` and drain [`Self::poll_command`] while it [is busy](Self::is_busy). It never gives up.
+/// `handle_*` and drain [`Self::poll_command`] while it [is busy](Self::is_busy).
 pub struct Replica {
-    membership: Membership,
-    roster: Roster,
+    identity: Arc<Identity>,
+    history: History,
     /// Known to administrators.
     secret: Option<Secret>,
-    /// The highest version that has been seen, readable or not.
-    latest: u64,
-    /// What each mirror that answered the last round votes for.
-    copies: Vec<Option<Hash>>,
-    /// What they hold besides.
-    others: Vec<Hash>,
-    /// Those of the two that have been read. A mirror may name one that it does not send.
-    known: Vec<Hash>,
-    /// What the rosters that have been read had merged, newest first.
-    forebears: Vec<Hash>,
-    /// The roster that was read last had every fact and succession that is known.
-    is_complete: bool,
-    /// Each mirror's address if that is known, and whether it is up.
-    mirrors: Vec<(Option<Address>, bool)>,
-    write: Option<Write>,
-    is_published: bool,
-    round: Option<Round>,
+    board: Board,
+    peer: Option<Peer>,
+    errand: Errand,
+    /// When the call began that the coordinator last answered.
+    heard: Option<Now>,
+    /// How far the coordinator's clock was ahead then.
+    ahead_ms: u64,
     commands: VecDeque<LinkCommand>,
     rng: Rng,
 }
 
-enum Write {
-    /// The draft stays apart until the mirrors have it, so that an administrator whom it removes
-    /// does not lose a revocation that came first.
-    ///
-    /// Readers drop a removed administrator's copies. So a majority first gets a *notice*, after
-    /// which that one publishes no more, and no removal exists that lacks an edit which was confirmed.
-    Roster {
-        draft: Roster,
-        signer: Arc<Identity>,
-        author: Address,
-        /// Those whose notice a majority holds.
-        warned: Vec<Address>,
-        /// Those to whom this round gives notice, in place of the draft.
-        warning: Vec<Address>,
-    },
-    Succession(Box<Succession>),
+/// What has become of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Ordered,
+    /// It waits for the coordinator.
+    Left,
+    Refused(Refusal),
 }
 
 #[derive(Default)]
-struct Round {
-    /// `None` until it is sent.
-    query: Option<Query>,
-    /// The mirrors that have yet to answer, under random numbers that no stranger can guess.
-    awaited: BTreeMap<u64, Address>,
-    answers: Vec<Registers>,
-    /// The rosters that have come, under the number of the mirror that sent them.
-    rosters: BTreeMap<u64, BTreeMap<Hash, SealedRoster>>,
-    due_at: Duration,
-    timeouts: u32,
-    collisions: u32,
+struct Errand {
+    is_open: bool,
+    own: Option<Change>,
+    refusal: Option<Refusal>,
+    /// What the mirrors have yet to be told.
+    post: Option<Post>,
+    asked: BTreeSet<Address>,
+    /// The tickets that the mirrors have been asked about.
+    tickets: BTreeSet<Address>,
+    is_heard: bool,
+    /// Too few of the mirrors that answered could vouch for their disks.
+    is_unsure: bool,
+    /// Some bulletin was sealed for this party.
+    is_addressed: bool,
+    /// Every mirror that answered has just the same bulletin.
+    are_mirrors_level: bool,
+    retries: u32,
+}
+
+enum Post {
+    /// With its signer.
+    Bulletin(Arc<Identity>),
+    Use(Box<Succession>),
 }
 
 impl Replica {
-    /// `saved` is what an earlier replica of this membership held.
-    pub fn new(membership: Membership, mut saved: Roster, rng: Rng) -> Self {
-        saved.merge(membership.first_roster());
-        Self {
-            membership,
-            latest: saved.newest_version(),
-            roster: saved,
-            secret: None,
-            copies: Vec::new(),
-            others: Vec::new(),
-            known: Vec::new(),
-            forebears: Vec::new(),
-            is_complete: false,
-            mirrors: Vec::new(),
-            write: None,
-            is_published: false,
-            round: None,
-            commands: VecDeque::new(),
-            rng,
-        }
+    pub fn new(membership: Membership, identity: Arc<Identity>, saved: Saved, mut rng: Rng) -> Self {
+        let board = Board::new(membership.fleet, rng.fork());
+        let (secret, peer, errand, heard, ahead_ms, commands) = Default::default();
+        let history = History::new(membership, saved);
+        Self { identity, history, secret, board, peer, errand, heard, ahead_ms, commands, rng }
     }
 
     /// A new fleet, whose founder is its administrator and one of its people. It is not yet published.
-    pub fn found(fleet_name: String, (name, founder): (String, Address), mut rng: Rng) -> Self {
+    pub fn found(fleet_name: String, name: String, founder: Arc<Identity>, mut rng: Rng) -> Self {
         let (secret, party) = (Secret(rng.bytes()), rng.u64());
         let root = Identity::from_seed(secret);
-        let fleet = root.address();
-        let (admins, reader_key) =
-            (vec![Admin::appoint(fleet, founder, &root)], reader_key(secret, party));
-        let mut roster = Roster::default();
-        let mut entry = Party::without_ticket(name, founder);
+        let (fleet, reader_key) = (root.address(), reader_key(secret, party));
+        let admins = vec![Admin::appoint(fleet, founder.address(), &root)];
+        let mut roster = admin::as_roster(fleet, admins.clone());
+        let mut entry = Party::without_ticket(name, founder.address());
         entry.keys[0] = Address(Hash::labelled("sealrun/1/fleet/founder", &[&secret.0]).0);
         roster.insert(party, Fact::Party(entry));
-        let membership = Membership { fleet, fleet_name, party, reader_key, admins };
-        Self::new(membership, roster, rng).with_secret(Some(secret))
+        let (head, rank, host) = Default::default();
+        let membership = Membership { fleet, fleet_name, party, reader_key, admins, head, rank, host };
+        let mut replica = Self::new(membership, founder, Saved { roster, ..Saved::default() }, rng);
+        replica.begin_log();
+        replica.with_secret(Some(secret))
     }
 
     pub fn with_secret(self, secret: Option<Secret>) -> Self {
         Self { secret, ..self }
     }
 
+    pub fn save(&self) -> Saved {
+        self.history.save()
+    }
+
+    /// Adds what another process of the same party has saved.
+    pub fn absorb(&mut self, saved: Saved, secret: Option<Secret>) {
+        self.history.absorb(saved);
+        self.secret = self.secret.or(secret);
+        self.settle();
+    }
+
     pub fn membership(&self) -> &Membership {
-        &self.membership
+        &self.history.membership
     }
 
     pub fn roster(&self) -> &Roster {
-        &self.roster
+        &self.history.roster
     }
 
-    /// The seed of the fleet's own key, under which the relay accounts for the roster.
+    /// The roster as it will be once the coordinator has ordered the left edits.
+    pub fn expected(&self, now: Now) -> Roster {
+        match self.history.is_found() {
+            true => self.history.expected(now.wall_ms).roster.clone(),
+            false => self.roster().clone(),
+        }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        self.history.log().entries()
+    }
+
+    pub fn orphans(&self) -> &BTreeMap<Head, Entry> {
+        self.history.orphans()
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.history.mark()
+    }
+
+    pub fn has(&self, mark: &Mark) -> bool {
+        self.history.has(mark)
+    }
+
+    pub fn left_edits(&self) -> usize {
+        self.history.left_edits().count()
+    }
+
+    /// How many of this identity's edits have since been found to have lost their place.
+    pub fn take_dropped(&mut self) -> usize {
+        let own = self.identity.address();
+        mem::take(&mut self.history.dropped).into_iter().filter(|&it| it == own).count()
+    }
+
+    /// The seed of the fleet's own key, under which the relay accounts for the bulletins.
     pub fn secret(&self) -> Option<Secret> {
         self.secret
     }
 
-    /// This party's entry, unless it has ended or the newest roster was not sealed for it.
+    /// This party's entry, unless it has ended.
     pub fn own_entry(&self) -> Option<&Party> {
-        let entry = self.roster.party(self.membership.party);
-        entry.filter(|entry| entry.is_live() && self.latest <= self.roster.version())
+        let entry = self.roster().party(self.membership().party);
+        entry.filter(|entry| entry.is_live() && !self.roster().is_left_out())
     }
 
-    /// Whether any roster of this fleet has been seen.
-    pub fn is_found(&self) -> bool {
-        self.latest > 0
+    /// One who has been revoked can no longer read the log, and may learn of it only from a bulletin.
+    pub fn is_admin(&self, key: Address) -> bool {
+        self.roster().is_admin(key)
+            && !self.roster().is_left_out()
+            && !self.bulletins().any(|(bulletin, _)| bulletin.has_removed(key))
     }
 
-    /// Whether every mirror that answered the last round holds one roster, with all that is known.
-    pub fn is_stored(&self) -> bool {
-        let is_one = self.copies.iter().all(|copy| copy.is_some() && *copy == self.copies[0]);
-        is_one && self.others.is_empty() && self.is_complete
+    /// Whether the mirrors hold anything of this fleet.
+    pub fn is_on_relay(&self) -> bool {
+        !self.board.bulletins.is_empty()
     }
 
-    /// Reads the roster and the successions that it waits for. A read in progress starts again,
-    /// since what it has so far may be older than the caller's news.
+    /// Whether the last read found a bulletin that was sealed for this party.
+    pub fn is_addressed(&self) -> bool {
+        self.errand.is_addressed
+    }
+
+    /// Whether this party orders the log itself.
+    pub fn is_orderer(&self) -> bool {
+        self.history.is_found() && self.history.state().is_ordered_by(self.identity.address())
+    }
+
+    /// Whether the last errand had the word of whoever orders the log.
+    pub fn is_current(&self) -> bool {
+        self.errand.is_heard || self.is_orderer()
+    }
+
+    /// A time at which the coordinator had nothing that this replica lacks.
+    pub fn heard(&self) -> Option<Now> {
+        self.heard
+    }
+
+    /// Whether every mirror that answered the last read holds one bulletin, with all that is known.
+    pub fn is_stored(&self, now: Now) -> bool {
+        let version = self.history.expected(now.wall_ms).roster.version();
+        self.errand.are_mirrors_level
+            && self.bulletins().any(|(_, it)| it.summary.is_some() && it.version == version)
+    }
+
+    /// A read in progress starts again, since what it has so far may be older than the caller's news.
     pub fn read(&mut self, now: Now) {
-        self.round = Some(Round::default());
+        self.errand = Errand { is_open: true, ..Errand::default() };
+        self.ask_mirrors(now.tick);
         self.handle_timeout(now);
     }
 
-    /// `None` unless the signer is an administrator.
-    pub fn edit(&mut self, signer: Arc<Identity>, now: Now) -> Option<Edit> {
-        let secret = self.secret.filter(|_| self.roster.is_admin(signer.address()))?;
-        let (roster, membership) = (self.roster.clone(), self.membership.clone());
-        let mut edit = Edit {
-            roster,
-            membership,
+    /// `None` unless this identity is an administrator. Read first.
+    pub fn edit(&mut self, now: Now) -> Option<Edit> {
+        let (signer, log) = (self.identity.clone(), self.history.log());
+        let secret = self.secret.filter(|_| self.history.is_found() && self.is_admin(signer.address()))?;
+        let (state, rank) = (self.history.expected(now.wall_ms), log.state().rank);
+        let (head, host) = (Some(log.head()), log.state().host);
+        let edit = Edit {
+            roster: state.roster.clone(),
+            before: Delta {
+                fleet: state.fleet,
+                follows: state.last_edit,
+                seen: log.head().length,
+                census: rank.census(),
+                expires_ms: now.wall_ms.saturating_add(self.ahead_ms).saturating_add(MAX_LIFETIME_MS),
+                facts: state.roster.clone(),
+            },
+            membership: Membership { head, rank: Some(rank), host, ..self.membership().clone() },
             secret,
-            author: signer.address(),
             signer,
             time_ms: now.wall_ms,
             rng: self.rng.fork(),
         };
-        edit.confirm_host_if_founder();
-        Some(edit)
+        edit.check_signer().is_ok().then_some(edit)
     }
 
-    /// Ends once a majority of the mirrors hold the edit, or its signer is found to be removed or
-    /// under notice.
+    /// The edit for which the coordinator waits from this administrator, if any. Publish it first.
+    pub fn owed_edit(&mut self, now: Now) -> Option<Edit> {
+        let roster = self.roster();
+        let is_due = roster.unconfirmed_host().is_some() || roster.awaited().next().is_some();
+        let census = self.history.state().rank.census();
+        let has_told_all = self.orphans().is_empty()
+            && self.history.left_edits().filter_map(Change::delta).all(|it| it.census == census);
+        let mut edit = is_due.then(|| self.edit(now))??;
+        (edit.confirm_host_if_founder() || has_told_all && edit.answer_census()).then_some(edit)
+    }
+
+    /// Ends once the edit is refused, or a majority of the mirrors hold a bulletin with it.
     pub fn publish(&mut self, edit: Edit, now: Now) {
-        let (Edit { roster: draft, signer, author, .. }, (warned, warning)) =
-            (edit, Default::default());
-        (self.write, self.is_published) =
-            (Some(Write::Roster { draft, signer, author, warned, warning }), false);
-        self.read(now);
+        let Edit { mut roster, before, signer, .. } = edit;
+        roster.retain(|id, fact| before.facts.get(id) != Some(fact));
+        let is_empty = roster == Roster::default();
+        let own = (!is_empty).then(|| Delta { facts: roster, ..before }.sign(&self.identity));
+        self.begin(own, Some(Post::Bulletin(signer)), now);
     }
 
-    /// Whether a majority of the mirrors took the last edit.
-    pub fn is_published(&self) -> bool {
-        self.is_published
-    }
-
-    /// Ends once a majority of the mirrors hold a succession of that key, which may be another's.
+    /// Uses this party's ticket, or changes its key. Only the use of a ticket can be left.
     pub fn hand_over(&mut self, succession: Succession, now: Now) {
-        self.write = Some(Write::Succession(succession.into()));
-        self.read(now);
+        let is_ticket = succession.from() != self.identity.address();
+        let post = is_ticket.then(|| Post::Use(succession.clone().into()));
+        self.begin(Some(Change::Succession(self.membership().party, succession.into())), post, now);
+    }
+
+    /// Of the last change, once the replica is no longer busy.
+    pub fn outcome(&self) -> Outcome {
+        let Some(own) = &self.errand.own else {
+            return self.errand.refusal.map_or(Outcome::Ordered, Outcome::Refused);
+        };
+        match (self.history.state().effect(own).err(), self.errand.refusal) {
+            (Some(Refusal::Repeated), _) => Outcome::Ordered,
+            (_, Some(refusal)) => Outcome::Refused(refusal),
+            _ if self.history.is_left(own) => Outcome::Left,
+            (refusal, _) => Outcome::Refused(refusal.unwrap_or(Refusal::Stale)),
+        }
     }
 
     pub fn is_busy(&self) -> bool {
-        self.round.is_some()
+        self.errand.is_open
     }
 
-    pub fn is_writing(&self) -> bool {
-        self.write.is_some()
+    /// Answers another party, for a worker. The page may leave once this replica's log is committed.
+    pub fn answer(&mut self, caller: Address, offer: Offer, now: Now) -> Page {
+        self.history.offer(offer.entries);
+        self.order_pending(now);
+        let (mut refusal, is_known) = (None, self.history.log().contains(offer.after));
+        if is_known && self.is_orderer() {
+            for change in offer.changes.iter().take(MAX_CHANGES) {
+                refusal = self.history.order(change, &self.identity, now.wall_ms);
+            }
+        }
+        self.settle();
+        let (roster, log) = (self.roster(), self.history.log());
+        let parties = roster.parties(Kind::Worker).chain(roster.parties(Kind::Person));
+        let own = parties.filter(|(_, party)| party.addresses().contains(&caller));
+        let is_member = own.map(|(_, party)| party.may_read(now.wall_ms)).max();
+        let entries = || fitting(log.after(offer.after.length).map(|it| it.1.clone()), PAGE_BYTES);
+        let entries = (is_known && is_member == Some(true)).then(entries);
+        Page { head: log.head(), entries, refusal, is_member, time_ms: now.wall_ms }
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
-        match event {
-            LinkEvent::Up if let Some(round) = &mut self.round => {
-                (round.due_at, round.timeouts) = (now.tick, 0);
-                self.handle_timeout(now);
-            }
-            LinkEvent::Mirrors(list) => self.handle_mirrors(list, now),
-            LinkEvent::Delivery(delivery) => {
-                if let Some(round) = &mut self.round
-                    && let Ok(Envelope::FleetAnswer(number)) = Envelope::decode(&delivery.head)
-                    && round.awaited.contains_key(&number)
-                    && let Ok(answer) = codec::decode(&delivery.data)
-                {
-                    round.handle_answer(number, answer);
-                    self.try_to_finish(now);
-                }
-            }
-            _ => {}
+        self.board.handle_link(event, now.tick);
+        if let Some(peer) = &mut self.peer
+            && let Some(heard) = peer.handle_link(event, &mut self.history, now)
+        {
+            let peer = peer.address;
+            self.handle_heard(peer, heard, now);
         }
+        self.handle_timeout(now);
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
-        let Some(mut round) = self.round.take_if(|round| round.due_at <= now.tick) else { return };
-        if round.answers.len() >= self.quorum() {
-            return self.finish(round, now);
+        self.peer.iter_mut().for_each(|peer| peer.handle_timeout(now));
+        loop {
+            if let Some((query, answers)) = self.board.poll_answers(now.tick) {
+                self.handle_answers(query, &answers, now);
+            } else if self.is_busy()
+                && !self.board.is_busy()
+                && !self.peer.as_ref().is_some_and(Peer::is_awaited)
+            {
+                self.take_next_step(now);
+            } else {
+                break;
+            }
         }
-        if self.mirrors.is_empty() || round.timeouts > 0 {
-            self.commands.push_back(LinkCommand::ListMirrors);
-        }
-        if round.query.is_none() {
-            round.query = Some(self.query(now));
-            let known = self.mirrors.iter().filter_map(|&(address, _)| address);
-            round.awaited = known.map(|address| (self.rng.u64(), address)).collect();
-        }
-        let head = |(&number, &to)| (Route::control(to), Envelope::FleetQuery(number).encode());
-        let to: Vec<_> = round.awaited.iter().map(head).collect();
-        if let Some(query) = round.query.as_ref().filter(|_| !to.is_empty()) {
-            let data = codec::encode(query).into();
-            self.commands.push_back(LinkCommand::Send(Datagram { to, data }));
-        }
-        round.due_at = now.tick + backoff(FIRST_TIMEOUT, round.timeouts, LONGEST_TIMEOUT);
-        round.timeouts += 1;
-        self.round = Some(round);
+        self.commands.extend(self.peer.as_mut().and_then(|peer| peer.poll_command(now)));
     }
 
     pub fn poll_command(&mut self) -> Option<LinkCommand> {
-        self.commands.pop_front()
+        self.board.poll_command().or_else(|| self.commands.pop_front())
     }
 
+    /// It goes on calling a silent coordinator after its errand is over.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.round.as_ref().map(|round| round.due_at)
+        self.peer.iter().filter_map(Peer::poll_timeout).chain(self.board.poll_timeout()).min()
     }
 
-    fn quorum(&self) -> usize {
-        quorum::size(self.mirrors.len())
+    fn begin(&mut self, own: Option<Change>, post: Option<Post>, now: Now) {
+        own.iter().for_each(|change| self.history.leave(change.clone()));
+        self.errand = Errand { is_open: true, own, post, ..Errand::default() };
+        self.handle_timeout(now);
     }
 
-    fn handle_mirrors(&mut self, list: &[MirrorInfo], now: Now) {
-        let mirrors = quorum::voters(list);
-        let is_same = mirrors.iter().map(|it| it.0).eq(self.mirrors.iter().map(|it| it.0));
-        self.mirrors = mirrors;
-        if is_same {
-            self.try_to_finish(now);
-        } else if self.is_busy() {
-            self.read(now);
+    fn take_next_step(&mut self, now: Now) {
+        self.order_pending(now);
+        if let Some(address) = self.next_to_ask() {
+            self.ask_worker(address, now);
+        } else if let Some(put) = self.next_put(now) {
+            let keys = if let Put::Succession(it) = &put { vec![it.from()] } else { Vec::new() };
+            let at = now.tick + self.next_pause();
+            self.board.ask(Some(put), keys, at);
+        } else if self.errand.is_unsure && !self.is_current() {
+            let at = now.tick + self.next_pause();
+            self.ask_mirrors(at);
+        } else {
+            self.errand.is_open = false;
         }
     }
 
-    fn query(&mut self, now: Now) -> Query {
-        let fleet = self.membership.fleet;
-        let known = self.known.clone();
-        let mut successors_of = self.roster.open_keys();
-        if let Some(Write::Roster { draft, signer, author, .. }) = &mut self.write {
-            draft.merge(self.roster.clone());
-            // Unless the draft removes whoever gave the notice.
-            if draft.notices_to(*author).any(|from| from != signer.address()) {
-                self.write = None;
-            }
-        }
-        let put = match (&mut self.write, self.secret) {
-            (Some(Write::Roster { draft, signer, warned, warning, .. }), Some(secret)) => {
-                let leaving = draft.admins().filter(|it| it.removed).map(|it| it.address);
-                let is_due = |it: &Address| self.roster.is_admin(*it) && !warned.contains(it);
-                *warning = leaving.filter(is_due).collect();
-                let mut roster = match warning.is_empty() {
-                    true => draft.clone(),
-                    false => notice(self.roster.clone(), draft, warning, (fleet, signer.address())),
-                };
-                // After the merge, for a ticket that was made while its issuer was being removed.
-                roster.withdraw_orphaned_tickets(now.wall_ms);
-                roster.set_version(self.latest.saturating_add(1));
-                let (keys, context) = ((fleet, secret), (now.wall_ms, &mut self.rng));
-                let replaces = [&known[..], &self.forebears].concat();
-                Some(Put::Roster(SealedRoster::new(roster, keys, replaces, signer, context)))
-            }
-            (Some(Write::Succession(succession)), _) => {
-                // First, so that no answer is cut short before it.
-                successors_of.insert(0, succession.from());
-                Some(Put::Succession((**succession).clone()))
-            }
-            _ => None,
-        };
-        let voters = self.mirrors.iter().filter_map(|&(address, _)| address).collect();
-        Query { fleet, put, known, successors_of, voters }
+    fn next_pause(&mut self) -> Duration {
+        self.errand.retries += 1;
+        let pause = |retries| backoff(FIRST_PAUSE, retries, LONGEST_PAUSE);
+        self.errand.retries.checked_sub(2).map_or(Duration::ZERO, pause)
     }
 
-    /// A majority will do once the timer has run out. Until then, the rest may complete a succession.
-    fn try_to_finish(&mut self, now: Now) {
-        let (quorum, mirrors) = (self.quorum(), &self.mirrors);
-        let is_over = |round: &mut Round| {
-            round.answers.len() >= quorum
-                && round.awaited.values().all(|&mirror| mirrors.contains(&(Some(mirror), false)))
-        };
-        if let Some(round) = self.round.take_if(is_over) {
-            self.finish(round, now);
-        }
-    }
-
-    fn finish(&mut self, round: Round, now: Now) {
-        let Round { query: Some(query), answers, rosters, collisions, .. } = round else { return };
-        self.copies = answers.iter().map(|answer| answer.digest).collect();
-        self.others = answers.iter().flat_map(|answer| answer.others.clone()).collect();
-        let own = if let Some(Put::Roster(sealed)) = &query.put { Some(sealed) } else { None };
-        self.merge_copies(rosters.values().flat_map(BTreeMap::values).collect(), own);
-        self.follow_successions(&answers);
-
-        let is_held = own.is_some_and(|own| self.has_quorum(own));
-        let is_written = match (&query.put, &mut self.write) {
-            (Some(Put::Roster(_)), Some(Write::Roster { signer, warned, warning, .. })) => {
-                if is_held && !warning.is_empty() {
-                    warned.append(warning);
-                    return self.read(now);
-                }
-                self.is_published = is_held;
-                let is_signer = |admin: &Admin| admin.address == signer.address();
-                is_held || self.roster.admins().any(|admin| is_signer(admin) && admin.removed)
-            }
-            (Some(Put::Succession(own)), _) => {
-                let has =
-                    |it: &&Registers| it.successions.iter().any(|it| it.1.from() == own.from());
-                let votes = Vec::from_iter(answers.iter().filter_map(|it| it.vote));
-                let wins = |to| votes.iter().filter(|&it| it == to).count() >= self.quorum();
-                // A winner is shown once the mirrors have read each other's votes. A split has none.
-                answers.iter().filter(has).count() >= self.quorum()
-                    || votes.len() >= self.quorum() && !votes.iter().any(wins)
-            }
-            _ => true,
-        };
-        if !is_written {
-            let collisions = collisions + 1;
-            let due_at = now.tick + self.rng.jitter(BACKOFF * collisions);
-            self.round = Some(Round { due_at, collisions, ..Round::default() });
-            return;
-        }
-        self.write = None;
-        let is_cut_short = |it: &Registers| it.successions.len() >= super::MAX_SUCCESSIONS;
-        let keys = self.roster.open_keys();
-        let has_moved = query.successors_of.iter().any(|key| !keys.contains(key));
-        if keys.iter().any(|key| !query.successors_of.contains(key))
-            || has_moved && answers.iter().any(is_cut_short)
-        {
-            self.read(now);
-        }
-    }
-
-    fn holders(&self, digest: Hash) -> usize {
-        self.copies.iter().filter(|&&copy| copy == Some(digest)).count()
-    }
-
-    /// `own` is the roster that this round tried to store.
-    fn merge_copies(&mut self, sent: Vec<&SealedRoster>, own: Option<&SealedRoster>) {
-        let mut rosters = Vec::from_iter(sent.into_iter().filter(|&it| Some(it) != own));
-        // The mirrors may only claim to hold it. The workers must be asked about it all the same.
-        rosters.extend(own.filter(|own| self.has_quorum(own)));
-        // A mirror that missed an administrator's removal may hold what that one has written since.
-        rosters.sort_by_cached_key(|it| (Reverse(self.holders(it.digest())), it.digest()));
-        rosters.dedup();
-        let removed = self.removed_by(&rosters);
-        rosters.retain(|it| !removed.contains(&it.signer()) || self.has_quorum(it));
-        self.known.extend(rosters.iter().copied().chain(own).map(SealedRoster::digest));
-        self.known
-            .retain(|&digest| self.copies.contains(&Some(digest)) || self.others.contains(&digest));
-        self.known.sort_unstable();
-        self.known.dedup();
-        rosters.into_iter().for_each(|sealed| self.merge(sealed));
-    }
-
-    fn has_quorum(&self, sealed: &SealedRoster) -> bool {
-        self.holders(sealed.digest()) >= self.quorum()
-    }
-
-    /// Those whose removal is news. Of two who remove each other, only a majority shows who was first.
-    fn removed_by(&self, rosters: &[&SealedRoster]) -> Vec<Address> {
-        let known: Vec<_> = self.roster.admins().cloned().collect();
-        let valid = rosters.iter().filter_map(|it| it.verify(self.membership.fleet, &known));
-        let removed = valid.flat_map(|it| it.admins).filter(|admin| admin.removed);
-        let is_news = |key: &Address| !known.iter().any(|it| it.address == *key && it.removed);
-        removed.map(|admin| admin.address).filter(is_news).collect()
-    }
-
-    fn merge(&mut self, sealed: &SealedRoster) {
-        let Membership { fleet, reader_key, .. } = self.membership;
-        let known: Vec<_> = self.roster.admins().cloned().collect();
-        let Some(contents) = sealed.verify(fleet, &known) else { return };
-        self.latest = self.latest.max(contents.version);
-        self.roster.merge(admins_only(fleet, contents.admins.clone()));
-        let (version, replaces) = (contents.version, contents.replaces.clone());
-        if let Some((roster, secret)) = contents.open(&reader_key) {
-            self.forebears.retain(|digest| !replaces.contains(digest));
-            self.forebears.splice(..0, replaces);
-            self.forebears.truncate(MAX_FOREBEARS);
-            self.roster.merge(roster.clone());
-            self.is_complete = self.roster == roster;
-            self.secret = self.secret.or(secret);
-        } else if self.has_quorum(sealed) {
-            self.roster.note_unreadable(version);
-        }
-    }
-
-    /// One that a majority shows as chosen outlasts any one disk, whatever the others voted for.
-    fn follow_successions(&mut self, answers: &[Registers]) {
-        let mut votes = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (mirror, answer) in answers.iter().enumerate() {
-            for (time_ms, succession) in &answer.successions {
-                let voters = votes.entry((succession.from(), succession.to())).or_default();
-                voters.insert(mirror, (*time_ms, succession));
-            }
-        }
-        let quorum = self.quorum();
-        // Through a used ticket or an old key, one entry could otherwise reach another's present key.
-        let mut taken = self.roster.taken_keys();
-        for ((from, to), voters) in votes {
-            if taken.contains(&to) {
-                continue;
-            }
-            let is_next = |it: &&mut Party| it.open_key() == Some(from) && !it.keys.contains(&to);
-            for party in self.roster.parties_mut().filter(is_next) {
-                let deadline_ms = party.address().map_or(party.expires_ms, |_| u64::MAX);
-                let in_time = voters.values().filter(|(time_ms, _)| *time_ms < deadline_ms);
-                if in_time.count() >= quorum && voters.values().any(|(_, it)| it.is_genuine()) {
-                    party.keys.push(to);
-                    party.is_new =
-                        voters.values().any(|it| it.1.is_to_new_worker()).then_some(true);
-                    taken.insert(to);
-                    self.is_complete = false;
+    fn order_pending(&mut self, now: Now) {
+        if self.history.is_found() {
+            for change in self.history.pending() {
+                let refusal = self.history.order(&change, &self.identity, now.wall_ms);
+                if self.is_orderer() && self.errand.own == Some(change) {
+                    self.refuse(refusal);
                 }
             }
         }
+        self.settle();
     }
-}
 
-/// The roster with a notice to these administrators. A signer who is changing keys is new to it.
-fn notice(
-    mut roster: Roster,
-    draft: &Roster,
-    leaving: &[Address],
-    (fleet, signer): (Address, Address),
-) -> Roster {
-    let own = draft.admins().filter(|admin| admin.address == signer).cloned();
-    let warned = |&to: &Address| Admin { notice_from: Some([signer].into()), ..Admin::trusted(to) };
-    roster.merge(admins_only(fleet, own.chain(leaving.iter().map(warned)).collect()));
-    roster
-}
+    /// A home goes by the log alone, since nothing there acts on a revocation.
+    fn settle(&mut self) {
+        let entry = self.history.state().roster.party(self.membership().party);
+        self.history.settle(entry.is_some_and(|entry| entry.kind == Kind::Worker));
+    }
 
-impl Round {
-    /// A mirror that holds several rosters has answered once all of them have come.
-    fn handle_answer(&mut self, number: u64, mut answer: Registers) {
-        answer.others.truncate(super::MAX_COPIES);
-        let named = Vec::from_iter(answer.digest.iter().chain(&answer.others));
-        let sent = self.rosters.entry(number).or_default();
-        sent.retain(|digest, _| named.contains(&digest));
-        sent.extend(answer.roster.take().map(|roster| (roster.digest(), roster)));
-        let known = self.query.as_ref().map_or(&[][..], |query| &query.known);
-        let is_here = |digest: &&Hash| sent.contains_key(digest) || known.contains(digest);
-        if answer.others.is_empty() || named.iter().all(is_here) {
-            self.awaited.remove(&number);
-            self.answers.push(answer);
+    fn refuse(&mut self, refusal: Option<Refusal>) {
+        if let Some(refusal) = refusal.filter(|&it| it != Refusal::Repeated) {
+            self.errand.refusal = Some(refusal);
+            self.errand.own.iter().for_each(|own| self.history.withdraw(own));
         }
+    }
+
+    /// Entries prove themselves, so any worker will do for them. The coordinator comes last.
+    fn next_to_ask(&self) -> Option<Address> {
+        let (state, is_found) = (self.history.state(), self.history.is_found());
+        let summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
+        let later = summaries.filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
+        let hints = later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
+        let is_new = |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
+        hints.chain(state.host).find(is_new)
+    }
+
+    fn ask_worker(&mut self, address: Address, now: Now) {
+        self.errand.asked.insert(address);
+        self.peer.take_if(|peer| peer.address != address);
+        let new = || Peer::new(self.identity.clone(), address, self.rng.fork());
+        let (peer, own) = (self.peer.get_or_insert_with(new), self.errand.own.as_ref());
+        let mut changes = self.history.pending();
+        changes.sort_by_key(|change| Some(change) == own);
+        peer.begin(&self.history, changes, if own.is_some() { FOR_A_CHANGE } else { FOR_A_READ }, now);
+    }
+
+    fn handle_heard(&mut self, peer: Address, heard: Heard, now: Now) {
+        let Heard { began, is_level, is_member, refusal, time_ms } = heard;
+        let (own, host) = (self.errand.own.as_ref(), self.history.state().host);
+        self.refuse(refusal.filter(|(change, _)| Some(change) == own).map(|(_, why)| why));
+        self.order_pending(now);
+        if host != Some(peer) || !self.history.is_found() {
+        } else if is_member == Some(false) && self.own_entry().is_some_and(|it| it.address().is_some()) {
+            self.history.roster.leave_out();
+        } else if is_level && is_member == Some(true) {
+            (self.heard, self.errand.is_heard) = (Some(began), true);
+            self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
+        }
+    }
+
+    fn next_put(&mut self, now: Now) -> Option<Put> {
+        if self.outcome() == Outcome::Left && self.errand.post.is_some() {
+            let left_bytes: usize = self.history.left_edits().map(codec::encoded_len).sum();
+            let own = self.errand.own.as_ref().filter(|_| self.history.is_found());
+            self.refuse(own.and_then(|own| match own {
+                Change::Edit(_) => (left_bytes > MAX_LEFT_BYTES).then_some(Refusal::TooMany),
+                _ => self.history.expected(now.wall_ms).judge(own, now.wall_ms).err(),
+            }));
+        }
+        match self.errand.post.as_ref().filter(|_| !matches!(self.outcome(), Outcome::Refused(_)))? {
+            Post::Use(succession) => Some(Put::Succession((**succession).clone())),
+            Post::Bulletin(signer) => {
+                let mut replaces = Vec::from_iter(self.board.bulletins.keys().copied());
+                let forebears = self.bulletins().flat_map(|(_, contents)| contents.replaces);
+                replaces.extend(forebears.take(MAX_FOREBEARS));
+                let (keys, context) = ((&**signer, self.secret?), (now.wall_ms, &mut self.rng));
+                Some(Put::Bulletin(Bulletin::new(&self.history, replaces, keys, context)))
+            }
+        }
+    }
+
+    /// Those of administrators who are not known to be removed.
+    fn bulletins(&self) -> impl Iterator<Item = (&Bulletin, super::bulletin::Contents)> {
+        let verified = |it| Some((it, Bulletin::verify(it, self.membership().fleet, self.roster())?));
+        self.board.bulletins.values().filter_map(verified)
+    }
+
+    fn ask_mirrors(&mut self, at: Duration) {
+        let tickets = self.wanted_tickets();
+        self.errand.tickets.extend(&tickets);
+        self.board.ask(None, tickets, at);
+    }
+
+    /// Whoever orders the log looks for every left use. Anybody else needs only that of the first ticket.
+    fn wanted_tickets(&self) -> Vec<Address> {
+        if self.is_before_upgrade() {
+            return upgrade::open_keys(self.roster());
+        }
+        let (state, is_orderer) = (self.history.expected(0), self.is_orderer());
+        let unused = state.roster.unused_tickets();
+        let mut wanted = Vec::from_iter(unused.filter(|it| is_orderer || state.is_first_ticket(it.0)));
+        wanted.sort_by_key(|(_, party)| party.expires_ms);
+        wanted.iter().rev().take(MAX_TICKETS).filter_map(|(_, party)| party.open_key()).collect()
+    }
+
+    fn handle_answers(&mut self, query: Query, answers: &[Registers], now: Now) {
+        match &query.put {
+            Some(put) => self.handle_posted(put, answers),
+            None => self.handle_read(answers, now),
+        }
+    }
+
+    fn handle_posted(&mut self, put: &Put, answers: &[Registers]) {
+        let quorum = self.board.quorum();
+        let has_quorum = |holds: &dyn Fn(&Registers) -> bool| answers.iter().filter(|it| holds(it)).count() >= quorum;
+        let (is_done, refusal) = match put {
+            Put::Bulletin(own) => {
+                let digest = own.digest();
+                let is_removed = self.bulletins().any(|(it, _)| it.has_removed(own.signer()));
+                (has_quorum(&|it| it.digests.contains(&digest)), is_removed.then_some(Refusal::NotAdmin))
+            }
+            Put::Succession(own) => {
+                let user = |it: &Registers| it.successions.first()?.succession().map(Succession::to);
+                let is_used = has_quorum(&|it| user(it).is_some_and(|to| to != own.to()));
+                (!is_used && has_quorum(&|it| user(it).is_some()), is_used.then_some(Refusal::Used))
+            }
+        };
+        self.refuse(refusal.filter(|_| !is_done));
+        self.errand.post.take_if(|_| is_done || refusal.is_some());
+    }
+
+    fn handle_read(&mut self, answers: &[Registers], now: Now) {
+        let quorum = self.board.quorum();
+        self.errand.is_unsure = answers.iter().filter(|it| it.has_vote).count() < quorum;
+        self.errand.are_mirrors_level =
+            self.board.bulletins.len() == 1 && answers.iter().all(|it| !it.digests.is_empty());
+        let before = self.wanted_tickets();
+        let is_cut_short = answers.iter().any(|it| it.successions.len() >= super::MAX_SUCCESSIONS);
+        let wants_more = |replica: &Self| {
+            let wanted = replica.wanted_tickets();
+            is_cut_short && wanted != before || wanted.iter().any(|it| !replica.errand.tickets.contains(it))
+        };
+        if self.is_before_upgrade() {
+            self.read_earlier_release(answers);
+            let has_log = self.bulletins().any(|(_, contents)| contents.summary.is_some());
+            if wants_more(self) {
+                return self.ask_mirrors(now.tick);
+            } else if self.is_admin(self.identity.address()) && (has_log || !self.errand.is_unsure) {
+                self.begin_log();
+            }
+        }
+        self.read_bulletins();
+        self.read_uses(answers);
+        self.order_pending(now);
+        if wants_more(self) {
+            self.ask_mirrors(now.tick);
+        }
+    }
+
+    fn read_bulletins(&mut self) {
+        let reader_key = self.membership().reader_key;
+        let mut all = Vec::from_iter(self.bulletins().map(|(_, contents)| contents));
+        all.retain(|contents| contents.summary.is_some());
+        all.sort_by_key(|contents| contents.version);
+        for (news, secret) in all.into_iter().filter_map(|it| it.open::<News>(&reader_key)) {
+            (self.secret, self.errand.is_addressed) = (self.secret.or(secret), true);
+            self.history.offer(news.tail);
+            news.left.into_iter().for_each(|change| self.history.leave(change));
+        }
+    }
+
+    fn read_uses(&mut self, answers: &[Registers]) {
+        let state = self.history.expected(0);
+        let tickets = state.roster.unused_tickets().filter_map(|(id, it)| Some((it.open_key()?, id)));
+        let tickets = BTreeMap::from_iter(tickets);
+        let mut uses = Vec::from_iter(answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession));
+        // Of two who raced for a ticket, the one whom most mirrors have was told that it is left.
+        let all = uses.clone();
+        uses.sort_by_cached_key(|own| all.iter().filter(|it| it != &own).count());
+        for succession in uses {
+            if let Some(&party) = tickets.get(&succession.from()) {
+                self.history.leave(Change::Succession(party, succession.clone().into()));
+            }
+        }
+    }
+
+    fn is_before_upgrade(&self) -> bool {
+        self.membership().head.is_none() && self.entries().is_empty()
+    }
+
+    fn read_earlier_release(&mut self, answers: &[Registers]) {
+        let (History { roster, membership, .. }, quorum) = (&mut self.history, self.board.quorum());
+        let has_quorum = |sealed: &Bulletin| {
+            answers.iter().filter(|it| it.digests.first() == Some(&sealed.digest())).count() >= quorum
+        };
+        let held = self.board.bulletins.values();
+        self.secret = self.secret.or(upgrade::read_rosters(roster, membership, held, has_quorum));
+        upgrade::follow_successions(roster, answers, quorum);
+    }
+
+    /// Signs all that this administrator knows as a first entry. If the fleet has a log already,
+    /// this one becomes an orphan, and so adds whatever the relay hid from that one's author.
+    fn begin_log(&mut self) {
+        let (fleet, facts) = (self.membership().fleet, self.roster().clone());
+        let first = Delta { fleet, follows: Hash::default(), seen: 0, census: 0, expires_ms: 0, facts };
+        self.history.order(&first.sign(&self.identity), &self.identity, 0);
+        self.settle();
     }
 }

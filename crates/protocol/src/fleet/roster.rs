@@ -1,22 +1,21 @@
-//! What a fleet's administrators have decided. Rosters merge in any order, and never go back.
+//! What a fleet's administrators have decided. Each fact only moves forwards.
 
-use super::{Admin, Appointment};
-use crate::{Address, Hash, JobId, KeyName, codec, coordinator::Round};
+use super::{Admin, Appointment, Succession};
+use crate::{Address, JobId, KeyName, coordinator::Round};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// Bounds the room that one person can take by changing keys.
 const MAX_KEYS: usize = 16;
 const VERSION: FactId = 0;
-/// The highest version that a majority of the mirrors held, and that was not sealed for this reader.
+/// A party's own note of a version that it may not read.
 const UNREADABLE: FactId = 1;
+const RESTRICTIONS: FactId = 2;
+/// For how long a worker can still read that it has been removed.
+const GRACE_MS: u64 = 30 * 24 * 3600 * 1000;
 
 /// Random, so that administrators need not agree on it.
 pub type FactId = u64;
-
-/// Stands for a grant and its renewals, or for one who holds them, to a mirror, which must not learn
-/// whose they are.
-pub type GrantTag = u64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
@@ -28,7 +27,7 @@ pub enum Fact {
     /// The bytes of a later release's fact. It is kept and passed on, and has no effect.
     #[n(63)]
     Unknown(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
-    /// Stands in for a fact that no longer holds, so that no older roster can bring it back.
+    /// Stands in for a fact that no longer holds, so that no orphan can bring it back.
     #[n(0)]
     Removed,
     #[n(1)]
@@ -46,7 +45,7 @@ pub enum Fact {
     },
     #[n(5)]
     Grant(#[n(0)] Grant),
-    /// Ends every person of this name, including one whom another administrator is just inviting.
+    /// Up to release 0.4.0, it ended every person of this name.
     #[n(6)]
     Revoked(#[n(0)] String),
     #[n(7)]
@@ -59,6 +58,10 @@ pub enum Fact {
     /// In this round, the coordinator does not wait for this worker's keys.
     #[n(10)]
     Waived(#[n(0)] Round, #[n(1)] FactId),
+    /// This ticket may have been used, or this administrator may know of a worker, without the log
+    /// showing it. A census waits for both.
+    #[n(11)]
+    Awaited(#[n(0)] FactId),
 }
 
 /// A person or a worker.
@@ -150,9 +153,11 @@ pub enum Action {
     Cancel(#[n(0)] JobId),
 }
 
-/// A fact, and how far it has moved on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Mark(#[n(0)] FactId, #[n(1)] u64);
+impl FromIterator<(FactId, Fact)> for Roster {
+    fn from_iter<I: IntoIterator<Item = (FactId, Fact)>>(facts: I) -> Self {
+        Self(facts.into_iter().collect())
+    }
+}
 
 impl Roster {
     pub fn facts(&self) -> impl Iterator<Item = (FactId, &Fact)> {
@@ -168,35 +173,19 @@ impl Roster {
         self.0.insert(id, fact);
     }
 
+    /// It grows with each entry of the log.
     pub fn version(&self) -> u64 {
-        self.get(VERSION).map_or(0, Fact::progress)
+        self.number(VERSION)
     }
 
-    /// A worker that was off for long learns of its removal only by this.
+    /// The last version that took something from somebody.
+    pub fn restrictions(&self) -> u64 {
+        self.number(RESTRICTIONS)
+    }
+
+    /// A party that can no longer read the log learns of its removal only by this.
     pub fn is_left_out(&self) -> bool {
-        self.newest_version() > self.version()
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        for (id, fact) in other.0 {
-            match self.0.get_mut(&id) {
-                Some(own) => own.merge(fact),
-                None => self.insert(id, fact),
-            }
-        }
-        self.apply_revocations();
-    }
-
-    /// What to ask a worker about, in order to learn whether it has all of this roster.
-    pub fn marks(&self) -> Vec<Mark> {
-        let shared = self.facts().filter(|(id, fact)| *id != UNREADABLE && fact.is_known());
-        shared.map(|(id, fact)| Mark(id, fact.progress())).collect()
-    }
-
-    pub fn has(&self, marks: &[Mark]) -> bool {
-        marks.iter().all(|&Mark(id, least)| {
-            self.get(id).is_some_and(|it| it.is_known() && it.progress() >= least)
-        })
+        self.number(UNREADABLE) > self.version()
     }
 
     /// Those that have ended too.
@@ -221,23 +210,6 @@ impl Roster {
     pub fn name_of(&self, kind: Kind, address: Address) -> Option<&str> {
         let parties = self.parties(kind).filter(|(_, party)| party.addresses().contains(&address));
         parties.max_by_key(|(_, party)| party.is_live()).map(|(_, party)| &*party.name)
-    }
-
-    pub fn has_freed(&self, worker: Address, name: KeyName) -> bool {
-        let frees =
-            |it: &Fact| matches!(it, Fact::Freed(of, all) if *of == worker && all.contains(&name));
-        self.0.values().any(frees)
-    }
-
-    /// How often something has been taken from somebody. It only grows, so a roster with a lower count
-    /// than another lacks such a change.
-    pub fn restrictions(&self) -> u64 {
-        let count = |fact: &Fact| match fact {
-            Fact::Removed | Fact::Freed(..) => 1,
-            Fact::Party(party) if !party.is_live() => 1 + u64::from(party.revocations.unwrap_or(0)),
-            _ => 0,
-        };
-        self.0.values().map(count).sum()
     }
 
     /// The ID of the founder's first entry, and what stands for its ticket. The only others without
@@ -270,46 +242,15 @@ impl Roster {
         self.admins().any(|admin| admin.address == address && !admin.removed)
     }
 
-    /// The administrators in office who have set out to remove this one.
-    pub(super) fn notices_to(&self, address: Address) -> impl Iterator<Item = Address> {
-        let admin = self.admins().find(|admin| admin.address == address);
-        let from = admin.into_iter().flat_map(|admin| admin.notice_from.iter().flatten());
-        from.copied().filter(|&other| self.is_admin(other))
+    pub(super) fn admin(&self, fleet: Address, key: Address) -> Option<&Admin> {
+        match self.get(Admin::id(fleet, key))? {
+            Fact::Admin(admin) if admin.address == key => Some(admin),
+            _ => None,
+        }
     }
 
     pub fn grants(&self) -> impl Iterator<Item = &Grant> {
         self.0.values().filter_map(|fact| if let Fact::Grant(it) = fact { Some(it) } else { None })
-    }
-
-    /// Those of the grant, and of this identity's being its person or in its group.
-    pub fn tags_of(&self, holder: Address, grant: &Grant) -> [GrantTag; 2] {
-        [self.grant_tag(grant), self.holder_tag(holder, &grant.to)]
-    }
-
-    /// The end of each grant that may be the renewal of another, and no end for each present holder.
-    pub(super) fn ends(&self) -> BTreeMap<GrantTag, Option<u64>> {
-        let dated = || self.grants().filter(|grant| grant.given_ms.is_some());
-        let mut ends = BTreeMap::from_iter(dated().map(|it| (self.grant_tag(it), it.expires_ms)));
-        let granted = HashSet::<_>::from_iter(dated().map(|grant| &*grant.to));
-        for (Party { name, .. }, holder) in self.present(Kind::Person) {
-            let names = self.groups_of(name).into_iter().chain([name.as_str()]);
-            let held = names.filter(|to| granted.contains(to));
-            ends.extend(held.map(|to| (self.holder_tag(holder, to), None)));
-        }
-        ends
-    }
-
-    fn grant_tag(&self, grant: &Grant) -> GrantTag {
-        self.tag("sealrun/1/fleet/grant", (&grant.to, &grant.worker))
-    }
-
-    fn holder_tag(&self, holder: Address, to: &str) -> GrantTag {
-        self.tag("sealrun/1/fleet/holder", (holder, to))
-    }
-
-    fn tag(&self, label: &'static str, named: impl Encode<()>) -> GrantTag {
-        let hash = Hash::labelled(label, &[&codec::encode(&(self.founder(), named))]);
-        GrantTag::from_be_bytes(hash.0.as_chunks().0[0])
     }
 
     /// Each group, with one of its members.
@@ -324,40 +265,55 @@ impl Roster {
         self.memberships().filter(|(_, member)| *member == person).map(|(group, _)| group).collect()
     }
 
-    /// The grants on a worker to a person, or to their groups.
-    pub fn grants_of(&self, person: &str, worker: &str) -> impl Iterator<Item = &Grant> {
-        let groups = self.groups_of(person);
-        self.grants().filter(move |grant| {
-            (grant.to == person || groups.contains(&*grant.to))
-                && grant.worker.as_ref().is_none_or(|name| name == worker)
-        })
-    }
-
-    /// What a person may run on a worker. Empty for all tasks, and `None` for nothing. Each
-    /// worker judges expiries, and first removes the grants that have ended.
-    pub fn tasks(&self, person: &str, worker: &str) -> Option<Vec<String>> {
-        let mut tasks = BTreeSet::new();
-        for grant in self.grants_of(person, worker) {
-            if grant.tasks.is_empty() {
-                return Some(Vec::new());
+    /// Adds new facts, and moves the others forwards.
+    pub(super) fn apply(&mut self, facts: Self) {
+        for (id, fact) in facts.0 {
+            match self.0.get_mut(&id) {
+                Some(own) => own.advance(&fact),
+                None => self.insert(id, fact),
             }
-            tasks.extend(grant.tasks.iter().cloned());
-        }
-        (!tasks.is_empty()).then(|| tasks.into_iter().collect())
-    }
-
-    pub(super) fn newest_version(&self) -> u64 {
-        self.version().max(self.get(UNREADABLE).map_or(0, Fact::progress))
-    }
-
-    pub(super) fn note_unreadable(&mut self, version: u64) {
-        if version > self.newest_version() {
-            self.insert(UNREADABLE, Fact::Version(version));
         }
     }
 
-    pub(super) fn set_version(&mut self, version: u64) {
+    /// No branch of the log undoes a revocation that a party has obeyed, or makes it forget a worker or
+    /// an appointment. But a grant or an office counts only while the log has it.
+    pub(super) fn keep_restrictions_of(&mut self, earlier: &Self) {
+        for (id, fact) in earlier.facts().filter(|(id, _)| ![VERSION, RESTRICTIONS].contains(id)) {
+            let kept = match (self.0.get_mut(&id), fact) {
+                (Some(own), _) => {
+                    own.advance(fact);
+                    continue;
+                }
+                _ if fact.is_ended() => fact.clone(),
+                (_, Fact::Grant(_) | Fact::Member { .. } | Fact::Admin(_) | Fact::Awaited(_)) => Fact::NONE,
+                // No grant is to this name, whoever is given theirs.
+                (_, Fact::Party(it)) if it.kind == Kind::Person => {
+                    Fact::Party(Party { name: String::new(), ..it.clone() })
+                }
+                _ => fact.clone(),
+            };
+            self.insert(id, kept);
+        }
+    }
+
+    pub(super) fn retain(&mut self, mut keeps: impl FnMut(FactId, &Fact) -> bool) {
+        self.0.retain(|&id, fact| keeps(id, fact));
+    }
+
+    pub(super) fn leave_out(&mut self) {
+        self.insert(UNREADABLE, Fact::Version(self.version().saturating_add(1)));
+    }
+
+    pub(super) fn count_entry(&mut self, takes_away: bool) {
+        let version = self.version().saturating_add(1);
         self.insert(VERSION, Fact::Version(version));
+        if takes_away {
+            self.insert(RESTRICTIONS, Fact::Version(version));
+        }
+    }
+
+    fn number(&self, id: FactId) -> u64 {
+        if let Some(Fact::Version(number)) = self.get(id) { *number } else { 0 }
     }
 
     pub(super) fn facts_mut(&mut self) -> impl Iterator<Item = &mut Fact> {
@@ -368,102 +324,54 @@ impl Roster {
         self.facts_mut().filter_map(|it| if let Fact::Party(it) = it { Some(it) } else { None })
     }
 
-    /// The addresses whose successors would count.
-    pub(super) fn open_keys(&self) -> Vec<Address> {
-        let parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
-        parties.filter_map(|(_, party)| party.open_key()).collect()
-    }
-
-    /// Leaves out so many changes of key, from the present people who have made the most. Readers
-    /// find them in the registers all the same. Returns whether there were any.
-    pub(super) fn shed_keys(&mut self, count: usize) -> bool {
-        let admins: HashSet<_> = self.admins().map(|admin| admin.address).collect();
-        let may_shed =
-            |it: &&mut Party| it.is_live() && !it.keys.iter().any(|key| admins.contains(key));
-        let mut keys = Vec::from_iter(self.parties_mut().filter(may_shed).map(|it| &mut it.keys));
-        let shed = (0..count).map_while(|_| {
-            keys.iter_mut().filter(|it| it.len() > 2).max_by_key(|it| it.len())?.pop()
-        });
-        shed.count() > 0
-    }
-
-    /// Every ticket's address, and every key that a live party has had.
-    pub(super) fn taken_keys(&self) -> HashSet<Address> {
-        let parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
+    /// Whether it is a ticket's address, or a key that a live party has had.
+    pub(super) fn is_taken(&self, key: Address) -> bool {
+        let mut parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
         let count = |party: &Party| if party.is_live() { party.keys.len() } else { 1 };
-        parties.flat_map(|(_, party)| party.keys.iter().take(count(party))).copied().collect()
+        parties.any(|(_, party)| party.keys.iter().take(count(party)).any(|&it| it == key))
     }
 
     /// Withdraws the unused tickets of everybody who has lost office. One who has only changed keys
-    /// keeps theirs. Only a writer may do this: a reader may not know yet that a ticket was used.
-    pub(super) fn withdraw_orphaned_tickets(&mut self, time_ms: u64) {
+    /// keeps theirs.
+    pub(super) fn withdraw_orphaned_tickets(&mut self) {
         let people = self.present(Kind::Person).map(|(person, _)| person.addresses());
         let people = people.filter(|keys| keys.iter().any(|&key| self.is_admin(key)));
         let admins = self.admins().filter(|admin| !admin.removed).map(|admin| admin.address);
         let in_office: HashSet<_> = people.flatten().copied().chain(admins).collect();
-        self.withdraw_tickets(time_ms, |issuer| issuer.is_some_and(|it| !in_office.contains(&it)));
+        self.withdraw_tickets(0, |issuer| issuer.is_some_and(|it| !in_office.contains(&it)));
     }
 
     pub(super) fn withdraw_tickets(&mut self, time_ms: u64, of: impl Fn(Option<Address>) -> bool) {
         let unused = self.parties_mut().filter(|party| party.is_unused() && of(party.issuer));
         unused.for_each(|party| party.ended_ms = Some(time_ms));
     }
-
-    pub(super) fn apply_revocations(&mut self) {
-        let revoked = self.0.values().filter_map(|fact| match fact {
-            Fact::Revoked(name) => Some(name.clone()),
-            _ => None,
-        });
-        let revoked: HashSet<_> = revoked.collect();
-        let (mut ended, mut live) = (HashSet::new(), HashSet::new());
-        for person in self.parties_mut().filter(|party| party.kind == Kind::Person) {
-            if revoked.contains(&person.name) {
-                person.ended_ms.get_or_insert(0);
-            }
-            if person.is_live() { &mut live } else { &mut ended }.extend(person.keys.clone());
-        }
-        for fact in self.facts_mut() {
-            if let Fact::Admin(admin) = fact {
-                admin.removed |= ended.contains(&admin.address) && !live.contains(&admin.address);
-            }
-        }
-    }
 }
 
 impl Fact {
-    fn merge(&mut self, other: Self) {
-        match (self, other) {
+    /// Has no effect. A worker journals it in place of a fact that its log no longer has.
+    pub const NONE: Self = Self::Unknown(Vec::new());
+
+    /// Whether it is of an identity or an office that has ended.
+    pub(super) fn is_ended(&self) -> bool {
+        matches!(self, Self::Party(Party { ended_ms: Some(_), .. }) | Self::Admin(Admin { removed: true, .. }))
+    }
+
+    fn advance(&mut self, to: &Self) {
+        match (self, to) {
             (own, Self::Removed) => *own = Self::Removed,
-            (Self::Version(own), Self::Version(other)) => *own = other.max(*own),
-            (Self::Admin(own), Self::Admin(other)) => {
-                own.removed |= other.removed;
-                own.appointment = own.appointment.or(other.appointment);
-                if let Some(others) = other.notice_from {
-                    own.notice_from.get_or_insert_default().extend(others);
-                }
+            (Self::Version(own), Self::Version(to)) => *own = (*to).max(*own),
+            (Self::Admin(own), Self::Admin(to)) => {
+                own.removed |= to.removed;
+                own.appointment = own.appointment.or(to.appointment);
             }
-            (Self::Party(own), Self::Party(other)) => {
-                own.ended_ms = own.ended_ms.max(other.ended_ms);
-                own.revocations = own.revocations.max(other.revocations);
-                // Where they disagree, the administrator's word beats that of the mirrors.
-                if !own.keys.starts_with(&other.keys) {
-                    (own.keys, own.is_new) = (other.keys, other.is_new);
-                } else if own.keys == other.keys {
-                    own.is_new = own.is_new.max(other.is_new);
+            (Self::Party(own), Self::Party(to)) => {
+                own.ended_ms = own.ended_ms.max(to.ended_ms);
+                own.revocations = own.revocations.max(to.revocations);
+                if to.keys.len() > own.keys.len() && to.keys.starts_with(&own.keys) {
+                    (own.keys, own.is_new) = (to.keys.clone(), to.is_new);
                 }
             }
             _ => {}
-        }
-    }
-
-    fn progress(&self) -> u64 {
-        const ENDED: u64 = MAX_KEYS as u64 + 1;
-        match self {
-            Self::Version(version) => *version,
-            Self::Removed | Self::Admin(Admin { removed: true, .. }) => ENDED,
-            Self::Party(party) if party.is_live() => party.keys.len() as u64,
-            Self::Party(party) => ENDED + u64::from(party.revocations.unwrap_or(0)),
-            _ => 0,
         }
     }
 }
@@ -483,6 +391,11 @@ impl Party {
             revocations,
             is_new: None,
         }
+    }
+
+    pub(super) fn succeed(&mut self, succession: &Succession) {
+        self.keys.push(succession.to());
+        self.is_new = succession.is_to_new_worker().then_some(true);
     }
 
     fn is_unused(&self) -> bool {
@@ -506,6 +419,6 @@ impl Party {
     /// The address that may name the next. A worker keeps its own for good.
     pub fn open_key(&self) -> Option<Address> {
         let limit = if self.kind == Kind::Worker { 2 } else { MAX_KEYS };
-        self.keys.last().copied().filter(|_| self.is_live() && self.keys.len() < limit)
+        self.keys.last().copied().filter(|_| self.keys.len() < limit)
     }
 }

@@ -1,6 +1,6 @@
 //! What a new person or worker is given, in one line to paste.
 
-use super::{Admin, FactId, Kind, Roster};
+use super::{Admin, FactId, Head, Kind, appointment::Rank};
 use crate::{
     Address, Secret, TextError,
     invitation::{from_line, to_line},
@@ -33,7 +33,7 @@ pub struct Ticket {
 /// All that a party needs in order to find, check and read its fleet's roster.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Membership {
-    /// Where the mirrors keep the roster.
+    /// Where the mirrors keep the bulletins.
     #[n(0)]
     pub fleet: Address,
     #[n(1)]
@@ -45,6 +45,15 @@ pub struct Membership {
     /// As they were when the ticket was made. The relay has no say in them.
     #[n(4)]
     pub admins: Vec<Admin>,
+    /// Of the log at that time, so that the party goes by no earlier one. Releases up to 0.4.0 had no log.
+    #[n(5)]
+    pub head: Option<Head>,
+    /// Of the coordinator at that time.
+    #[n(6)]
+    pub rank: Option<Rank>,
+    /// Whom to ask for the log if the mirrors name nobody.
+    #[n(7)]
+    pub host: Option<Address>,
 }
 
 impl Ticket {
@@ -62,21 +71,6 @@ impl Ticket {
             Kind::Worker => "sealrun-ticket-",
         }
     }
-}
-
-impl Membership {
-    /// What a party knows before it has read anything.
-    pub(super) fn first_roster(&self) -> Roster {
-        admins_only(self.fleet, self.admins.clone())
-    }
-}
-
-pub(super) fn admins_only(fleet: Address, admins: Vec<Admin>) -> Roster {
-    let mut roster = Roster::default();
-    for (id, fact) in admins.into_iter().map(|admin| admin.into_fact(fleet)) {
-        roster.insert(id, fact);
-    }
-    roster
 }
 
 impl fmt::Display for Ticket {

@@ -1,6 +1,6 @@
-//! One call at a time to another worker's coordinator, repeated until it is answered.
+//! One call at a time to a worker's coordinator, repeated until it is answered.
 
-use sealrun_protocol::{
+use crate::{
     Address, Envelope, Identity, PublicKeys, Rng, backoff,
     compat::List,
     coordinator::{Answer, Call},

@@ -1,0 +1,210 @@
+//! What an administrator leaves on the mirrors after each change.
+//!
+//! In clear it has what the mirrors need for their checks of a worker's policy. Sealed, it has the
+//! end of the log and the edits that wait for the coordinator.
+
+use super::{
+    Access, Admin, Change, Entry, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster, admin,
+    appointment::Rank,
+    entry::Signed,
+    history::History,
+};
+use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
+use minicbor::{Decode, Encode, bytes::ByteVec};
+use std::collections::{BTreeMap, HashSet};
+
+/// Of the edits that can wait for the coordinator.
+pub(super) const MAX_LEFT_BYTES: usize = 96 * 1024;
+const MAX_TAIL_BYTES: usize = 64 * 1024;
+/// Any further parties get the log only from the coordinator.
+const MAX_READERS: usize = 768;
+/// Of the revocations that the mirrors are told of, the newest.
+const MAX_REVOKED: usize = 1024;
+/// For the signature and the sealing.
+const SPARE_BYTES: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Bulletin(#[n(0)] Signed);
+
+#[derive(Encode, Decode)]
+pub(super) struct Contents {
+    #[n(0)]
+    fleet: Address,
+    /// Of the roster, with the left edits.
+    #[n(1)]
+    pub version: u64,
+    /// The digests of the bulletins that its writer had read, and of some of their forebears.
+    #[n(2)]
+    pub replaces: Vec<Hash>,
+    #[n(3)]
+    pub admins: Vec<Admin>,
+    /// The ciphertext's key, sealed for each reader. An administrator's holds the fleet's secret too.
+    #[n(4)]
+    wrapped_keys: Vec<ByteVec>,
+    /// Of [`News`]. With no summary, it is from release 0.4.0 or earlier, and has a whole roster.
+    #[cbor(n(5), with = "minicbor::bytes")]
+    ciphertext: Vec<u8>,
+    /// Tells the mirrors of renewals while a worker is off, if there is room.
+    #[n(6)]
+    ends: Option<BTreeMap<GrantTag, Option<u64>>>,
+    #[n(7)]
+    pub summary: Option<Summary>,
+}
+
+#[derive(Encode, Decode)]
+pub(super) struct Summary {
+    #[n(0)]
+    pub rank: Rank,
+    /// Whom to ask for the log. It is only a hint.
+    #[n(1)]
+    pub host: Option<Address>,
+    /// The start of each revoked address, and the version that revoked it.
+    #[n(2)]
+    revoked: BTreeMap<u64, u64>,
+}
+
+#[derive(Encode, Decode)]
+pub(super) struct News {
+    #[n(0)]
+    pub tail: Vec<Entry>,
+    #[n(1)]
+    pub left: Vec<Change>,
+}
+
+impl Bulletin {
+    pub(super) fn new(
+        history: &History,
+        replaces: Vec<Hash>,
+        (signer, secret): (&Identity, Secret),
+        (time_ms, rng): (u64, &mut Rng),
+    ) -> Self {
+        let (state, key) = (history.expected(time_ms), Secret(rng.bytes()));
+        let roster = &state.roster;
+        let mut seal = |key: &Secret, mut plain: Vec<u8>| {
+            Cipher::new(key).seal(&[], &mut plain, 0, rng);
+            plain
+        };
+        let wrapped_keys = readers(roster, time_ms).map(|(id, is_admin)| {
+            seal(&reader_key(secret, id), codec::encode(&(key, is_admin.then_some(secret)))).into()
+        });
+        let revoked = state.revoked.iter().rev().take(MAX_REVOKED).rev();
+        let revoked = revoked.map(|&(address, version)| (start_of(address), version)).collect();
+        let mut contents = Contents {
+            fleet: state.fleet,
+            version: roster.version(),
+            replaces,
+            admins: roster.admins().cloned().collect(),
+            wrapped_keys: wrapped_keys.collect(),
+            ciphertext: Vec::new(),
+            ends: Some(Access::of(roster).ends(roster)),
+            summary: Some(Summary { rank: state.rank, host: history.state().host, revoked }),
+        };
+        let left = Vec::from_iter(history.left_edits().cloned());
+        let free = MAX_BULLETIN_BYTES.saturating_sub(SPARE_BYTES + codec::encoded_len(&left));
+        if codec::encoded_len(&contents) > free {
+            contents.ends = None;
+        }
+        let mut room = free.saturating_sub(codec::encoded_len(&contents)).min(MAX_TAIL_BYTES);
+        let entries = history.log().entries();
+        let fits = |it: &&Entry| room.checked_sub(codec::encoded_len(it)).map(|it| room = it).is_some();
+        let tail = entries[entries.len() - entries.iter().rev().take_while(fits).count()..].into();
+        contents.ciphertext = seal(&key, codec::encode(&News { tail, left }));
+        Self(Signed::new(Label::Roster, &contents, signer))
+    }
+
+    pub fn digest(&self) -> Hash {
+        Hash::of(&codec::encode(self))
+    }
+
+    pub fn signer(&self) -> Address {
+        self.0.signer()
+    }
+
+    pub fn version(&self) -> u64 {
+        self.claims().map_or(0, |it| it.version)
+    }
+
+    /// Whether its writer had read that one.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.claims().is_some_and(|it| it.replaces.contains(&other.digest()))
+    }
+
+    pub fn has_removed(&self, admin: Address) -> bool {
+        self.claims().is_some_and(|it| it.admins.iter().any(|it| it.address == admin && it.removed))
+    }
+
+    /// Whether this identity was revoked after that version of the roster.
+    pub fn has_revoked(&self, reader: Address, version: u64) -> bool {
+        let summary = self.claims().and_then(|it| it.summary);
+        summary.is_some_and(|it| it.revoked.get(&start_of(reader)) > Some(&version))
+    }
+
+    /// Whether it is later than that version, and has each tag last beyond that time.
+    pub fn renews(&self, version: u64, tags: [GrantTag; 2], time_ms: u64) -> bool {
+        let ends = self.claims().filter(|it| it.version > version).and_then(|it| it.ends);
+        let lasts = |end: &Option<u64>| end.is_none_or(|end_ms| time_ms < end_ms);
+        ends.is_some_and(|ends| tags.iter().all(|tag| ends.get(tag).is_some_and(lasts)))
+    }
+
+    /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.
+    pub fn is_signed_by_admin<'a>(&self, held: impl IntoIterator<Item = &'a Self>) -> bool {
+        let Some(fleet) = self.fleet() else { return false };
+        let mut known = Roster::default();
+        for contents in held.into_iter().filter_map(Self::claims) {
+            known.apply(admin::as_roster(fleet, contents.admins));
+        }
+        self.verify(fleet, &known).is_some()
+    }
+
+    pub(super) fn fleet(&self) -> Option<Address> {
+        self.claims().map(|it| it.fleet)
+    }
+
+    pub(super) fn verify(&self, fleet: Address, known: &Roster) -> Option<Contents> {
+        self.claims().filter(|it| {
+            it.fleet == fleet
+                && self.0.is_genuine(Label::Roster)
+                && admin::leads_to(fleet, known, &it.admins, self.signer())
+        })
+    }
+
+    /// Not verified.
+    pub(super) fn claims(&self) -> Option<Contents> {
+        self.0.read()
+    }
+}
+
+impl Contents {
+    /// Also returns the fleet's secret, if the reader is an administrator.
+    pub fn open<T: for<'b> Decode<'b, ()>>(
+        mut self,
+        reader_key: &Secret,
+    ) -> Option<(T, Option<Secret>)> {
+        let cipher = Cipher::new(reader_key);
+        let plain = self.wrapped_keys.iter_mut().find_map(|it| cipher.open(&[], it).ok())?;
+        let (key, secret): (Secret, _) = codec::decode(plain).ok()?;
+        let plain = Cipher::new(&key).open(&[], &mut self.ciphertext).ok()?;
+        Some((codec::decode(plain).ok()?, secret))
+    }
+}
+
+/// What a party unwraps bulletins with. Only administrators can work out another's.
+pub(super) fn reader_key(secret: Secret, party: FactId) -> Secret {
+    Secret(Hash::labelled("sealrun/1/fleet/reader", &[&secret.0, &party.to_be_bytes()]).0)
+}
+
+/// Administrators, then workers, then other people, each with whether it is an administrator.
+fn readers(roster: &Roster, time_ms: u64) -> impl Iterator<Item = (FactId, bool)> {
+    let admins = HashSet::<_>::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address));
+    let is_admin = |it: &Party| it.address().is_some_and(|key| admins.contains(&key));
+    let parties = roster.parties(Kind::Worker).chain(roster.parties(Kind::Person));
+    let readers = parties.filter(|(_, it)| it.may_read(time_ms)).map(|(id, it)| (id, is_admin(it)));
+    let mut readers = Vec::from_iter(readers);
+    readers.sort_by_key(|&(_, is_admin)| !is_admin);
+    readers.into_iter().take(MAX_READERS)
+}
+
+fn start_of(address: Address) -> u64 {
+    u64::from_be_bytes(address.0.as_chunks().0[0])
+}

@@ -1,0 +1,314 @@
+//! All that one party knows of its fleet: the log that it follows, and the changes that this lacks.
+//!
+//! A log forks where a coordinator is recovered by somebody who had not seen all of its entries. The
+//! party then follows the branch with the greater rank, and keeps the other's entries as *orphans*
+//! until that branch has taken them in.
+
+use super::{
+    Change, Entry, Head, Membership, Refusal, Roster, admin,
+    entry::{Delta, Sort},
+    log::Log,
+    state::State,
+};
+use crate::{Address, Hash, Identity};
+use minicbor::{Decode, Encode};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashSet},
+    mem,
+};
+
+/// Bounds what a relay can make a party keep.
+const MAX_LEFT: usize = 8192;
+
+/// What a party stores.
+#[derive(Clone, Default, Encode, Decode)]
+pub struct Saved {
+    #[n(0)]
+    pub roster: Roster,
+    #[n(1)]
+    pub entries: Vec<Entry>,
+    #[n(2)]
+    pub orphans: BTreeMap<Head, Entry>,
+    #[n(3)]
+    pub left: Vec<Change>,
+}
+
+/// What to ask a worker about, in order to learn whether it has all that the asker knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Mark {
+    #[n(0)]
+    head: Head,
+    /// The digests of the edits that wait for the coordinator.
+    #[n(1)]
+    left: Vec<Hash>,
+}
+
+pub(super) struct History {
+    pub membership: Membership,
+    /// What the party goes by. [`Self::settle`] brings it up to date.
+    pub roster: Roster,
+    /// The authors of left edits that can no longer be ordered.
+    pub dropped: Vec<Address>,
+    log: Log,
+    /// Another branch, while its entries are coming.
+    rival: Option<Log>,
+    /// Under their places in their own branches.
+    orphans: BTreeMap<Head, Entry>,
+    /// Genuine changes that wait for the coordinator.
+    left: Vec<Change>,
+    is_settled: bool,
+}
+
+impl History {
+    pub fn new(membership: Membership, saved: Saved) -> Self {
+        let Saved { mut roster, entries, orphans, left } = saved;
+        if entries.is_empty() {
+            roster.apply(admin::as_roster(membership.fleet, membership.admins.clone()));
+        }
+        let (log, dropped) = (Log::replay(membership.fleet, entries), Vec::new());
+        Self { membership, roster, dropped, log, rival: None, orphans, left, is_settled: false }
+    }
+
+    pub fn save(&self) -> Saved {
+        let (roster, entries) = (self.roster.clone(), self.log.entries().into());
+        Saved { roster, entries, orphans: self.orphans.clone(), left: self.left.clone() }
+    }
+
+    /// Adds what another process of the same party has saved.
+    pub fn absorb(&mut self, saved: Saved) {
+        let other = Log::replay(self.membership.fleet, saved.entries);
+        if other.contains(self.log.head()) || self.prefers(&other) {
+            self.follow(other);
+        } else {
+            self.orphan(&other);
+        }
+        self.orphans.extend(saved.orphans);
+        saved.left.into_iter().for_each(|change| self.leave(change));
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn state(&self) -> &State {
+        self.log.state()
+    }
+
+    pub fn orphans(&self) -> &BTreeMap<Head, Entry> {
+        &self.orphans
+    }
+
+    pub fn left_edits(&self) -> impl Iterator<Item = &Change> {
+        self.left.iter().filter(|change| change.edit().is_some())
+    }
+
+    /// Whether the log has all that the issuer of this party's ticket knew.
+    pub fn is_found(&self) -> bool {
+        self.reaches_ticket(&self.log)
+    }
+
+    pub fn mark(&self) -> Mark {
+        let left = self.left.iter().filter_map(|change| Some(change.edit()?.digest()));
+        Mark { head: self.log.head(), left: left.collect() }
+    }
+
+    pub fn has(&self, mark: &Mark) -> bool {
+        let obeyed = HashSet::<_>::from_iter(self.urgent().map(|(digest, _)| digest));
+        let has_edit = |it| self.state().edits.get(it) == Some(&true) || obeyed.contains(it);
+        self.log.contains(mark.head) && mark.left.iter().all(has_edit)
+    }
+
+    /// Returns `false` at the first entry that follows none that is known, or breaks a rule.
+    pub fn offer(&mut self, entries: Vec<Entry>) -> bool {
+        let are_valid = entries.into_iter().all(|entry| self.take(entry));
+        if let Some(rival) = self.rival.take() {
+            match self.prefers(&rival) {
+                true => self.follow(rival),
+                false => self.rival = Some(rival),
+            }
+        }
+        are_valid
+    }
+
+    pub fn leave(&mut self, change: Change) {
+        let is_new = self.left.len() < MAX_LEFT && !self.left.contains(&change);
+        if is_new && change.is_genuine(self.membership.fleet) {
+            self.left.push(change);
+            self.is_settled = false;
+        }
+    }
+
+    pub fn is_left(&self, change: &Change) -> bool {
+        self.left.contains(change)
+    }
+
+    pub fn withdraw(&mut self, change: &Change) {
+        self.left.retain(|other| other != change);
+    }
+
+    /// What the log lacks, in the order in which it should be offered.
+    pub fn pending(&self) -> Vec<Change> {
+        let fleet = self.membership.fleet;
+        let digests = HashSet::<_>::from_iter(self.mark().left);
+        let mut left = self.left.clone();
+        // A revocation waits only for the edits that its author built on. A withdrawal beats a use.
+        left.sort_by_cached_key(|change| match (change, change.delta()) {
+            (Change::Succession(party, _), _) if self.state().is_first_ticket(*party) => 0,
+            (_, Some(it)) if it.sort() == Sort::Revocation && !digests.contains(&it.follows) => 1,
+            (_, Some(_)) => 2,
+            (_, None) => 3,
+        });
+        self.orphans.values().map(|entry| entry.as_orphan(fleet)).chain(left).collect()
+    }
+
+    /// Gives the change its place, if that is for `orderer` to do.
+    pub fn order(&mut self, change: &Change, orderer: &Identity, time_ms: u64) -> Option<Refusal> {
+        let effect = match self.state().judge(change, time_ms) {
+            Ok(effect) => effect,
+            Err(refusal) => return Some(refusal),
+        };
+        if self.state().should_order(orderer.address(), &effect)
+            && change.is_genuine(self.membership.fleet)
+        {
+            self.log.order(change, effect, orderer);
+            self.is_settled = false;
+        }
+        None
+    }
+
+    /// What the log will say once it has the orphans and the left edits. A left use of a ticket
+    /// counts for nothing yet, since the relay chooses which it shows.
+    pub fn expected(&self, time_ms: u64) -> Cow<'_, State> {
+        let mut pending = self.pending();
+        pending.retain(|change| !matches!(change, Change::Succession(..)));
+        self.with(&pending, time_ms, |_, _| {})
+    }
+
+    /// Drops what is in the log or can never be, and works out the roster.
+    pub fn settle(&mut self, obeys_left_edits: bool) {
+        if !self.is_found() || mem::replace(&mut self.is_settled, true) {
+            return;
+        }
+        self.drop_the_refused();
+        let fleet = self.membership.fleet;
+        let orphans = Vec::from_iter(self.orphans.values().map(|entry| entry.as_orphan(fleet)));
+        let mut roster = self.with(&orphans, 0, |_, _| {}).roster.clone();
+        roster.keep_restrictions_of(&self.roster);
+        if obeys_left_edits {
+            self.urgent().for_each(|(_, delta)| roster.apply(delta.facts));
+        }
+        self.roster = roster;
+    }
+
+    /// The state after those of these changes that it takes.
+    fn with(
+        &self,
+        changes: &[Change],
+        time_ms: u64,
+        mut refused: impl FnMut(&Change, Refusal),
+    ) -> Cow<'_, State> {
+        let mut state = Cow::Borrowed(self.state());
+        for change in changes {
+            match state.judge(change, time_ms) {
+                Ok(effect) => state.to_mut().apply(effect),
+                Err(refusal) => refused(change, refusal),
+            }
+        }
+        state
+    }
+
+    /// An edit that has expired stays until another has taken its place, since the coordinator's
+    /// clock decides, and it may have ordered the edit unheard.
+    fn drop_the_refused(&mut self) {
+        let (length, fleet, mut refused) = (self.log.head().length, self.membership.fleet, Vec::new());
+        let census = self.state().rank.census();
+        self.with(&self.pending(), 0, |change, refusal| {
+            if change.delta().is_none_or(|it| it.seen <= length || it.census != census) {
+                refused.push((change.clone(), refusal));
+            }
+        });
+        let is_kept = |change: &Change| refused.iter().all(|(other, _)| other != change);
+        self.orphans.retain(|_, entry| is_kept(&entry.as_orphan(fleet)));
+        self.left.retain(is_kept);
+        let lost = refused.iter().filter(|(_, refusal)| *refusal != Refusal::Repeated);
+        self.dropped.extend(lost.filter_map(|(change, _)| Some(change.edit()?.signer())));
+        self.dropped.truncate(MAX_LEFT);
+    }
+
+    /// The left revocations and orders of administrators who are in office.
+    fn urgent(&self) -> impl Iterator<Item = (Hash, Delta)> {
+        let valid = self.left_edits().filter(|change| self.state().effect(change).is_ok());
+        let deltas = valid.filter_map(|change| Some((change.edit()?.digest(), change.delta()?)));
+        deltas.filter(|(_, delta)| delta.is_urgent() && delta.seen <= self.log.head().length)
+    }
+
+    fn take(&mut self, entry: Entry) -> bool {
+        let (fleet, orderer) = (self.membership.fleet, entry.orderer());
+        let Some((previous, _)) = entry.open(fleet) else { return false };
+        let head = entry.head_after(previous);
+        if self.log.contains(head) || self.rival.as_ref().is_some_and(|it| it.contains(head)) {
+            return true;
+        } else if previous == self.log.head() {
+            // A ticket names those who were removed after their entries in the log that leads to it.
+            let is_news = self.membership.head.is_none() || self.is_found();
+            let is_removed = self.roster.admin(fleet, orderer).is_some_and(|admin| admin.removed);
+            self.is_settled = false;
+            return !(is_removed && is_news) && self.log.append(entry);
+        }
+        if self.rival.as_ref().is_none_or(|rival| rival.head() != previous) {
+            let trunk = self.rival.iter().chain([&self.log]).find(|log| log.contains(previous));
+            // A stranger must not cause a replay.
+            let is_known = previous.length == 0 || self.state().may_have_ordered(orderer);
+            let Some(trunk) = trunk.filter(|_| is_known && entry.is_genuine()) else { return false };
+            let shared = trunk.entries()[..previous.length as usize].to_vec();
+            let mut rival = Log::replay(fleet, shared);
+            return rival.append(entry).then(|| self.rival = Some(rival)).is_some();
+        }
+        self.rival.as_mut().is_some_and(|rival| rival.append(entry))
+    }
+
+    fn prefers(&self, rival: &Log) -> bool {
+        let standing = |log: &Log| (log.state().rank, log.head());
+        // Whoever has been removed could otherwise fork the log just before that.
+        let is_by_outcast = |(_, entry): (Head, &Entry)| {
+            let edit = entry.open(self.membership.fleet).and_then(|it| it.1.edit().cloned());
+            edit.is_some_and(|edit| {
+                self.state().admin(edit.signer()).is_some_and(|admin| admin.removed)
+                    && !self.state().edits.contains_key(&edit.digest())
+            })
+        };
+        let is_clean = || !rival.after(rival.shared_with(&self.log)).any(is_by_outcast);
+        self.reaches_ticket(rival)
+            && (!self.is_found() || standing(rival) > standing(&self.log) && is_clean())
+    }
+
+    fn follow(&mut self, log: Log) {
+        let last = mem::replace(&mut self.log, log);
+        self.orphan(&last);
+    }
+
+    fn orphan(&mut self, other: &Log) {
+        let own = other.after(other.shared_with(&self.log));
+        self.orphans.extend(own.map(|(head, entry)| (head, entry.clone())));
+        self.is_settled = false;
+    }
+
+    /// A branch that lacks the ticket's head will do if the administrators on the ticket vouch for it.
+    fn reaches_ticket(&self, log: &Log) -> bool {
+        let Membership { fleet, head, party, admins, .. } = &self.membership;
+        let Some(head) = *head else { return log.head().length > 0 };
+        let is_trusted = || {
+            let mut orderers = log.entries().iter().rev().map(Entry::orderer);
+            let last = orderers.find(|&key| log.state().admin(key).is_some());
+            let known = admin::as_roster(*fleet, admins.clone());
+            let listed = Vec::from_iter(log.state().roster.admins().cloned());
+            last.is_some_and(|key| admin::leads_to(*fleet, &known, &listed, key))
+        };
+        let is_later = || {
+            log.state().roster.get(*party).is_some()
+                || log.state().rank > self.membership.rank.unwrap_or_default()
+        };
+        log.contains(head) || is_later() && is_trusted()
+    }
+}
