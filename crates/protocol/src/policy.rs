@@ -77,7 +77,7 @@ pub struct Ends {
     readers: BTreeMap<ByteArray<16>, End>,
     #[n(1)]
     pub fleet: Address,
-    /// Of the roster that they come from. Only a later one can renew a grant.
+    /// Of the roster that they come from. Only a later one can renew a grant, or revoke a reader.
     #[n(2)]
     pub version: u64,
 }
@@ -272,14 +272,12 @@ impl Rules {
 }
 
 impl Ends {
-    /// `None` if there are none.
-    pub fn new(
-        fleet: Address,
-        version: u64,
-        ends: impl Iterator<Item = (Address, End)>,
-    ) -> Option<Self> {
-        let readers = BTreeMap::from_iter(ends.map(|(reader, end)| (prefix(&reader.0), end)));
-        (!readers.is_empty()).then_some(Self { readers, fleet, version })
+    pub fn new(fleet: Address, version: u64, ends: impl Iterator<Item = (Address, End)>) -> Self {
+        Self {
+            readers: ends.map(|(reader, end)| (prefix(&reader.0), end)).collect(),
+            fleet,
+            version,
+        }
     }
 
     pub fn of(&self, reader: Address) -> Option<End> {

@@ -124,14 +124,14 @@ fn signatures_of_unknown_fields_fit_and_are_passed_on() {
 }
 
 #[test]
-fn unknown_facts_are_kept_as_bytes_and_never_confirmed() {
+fn unknown_facts_are_kept_as_bytes_and_grant_nothing() {
     let grant = ("ada", NULL, ["align"], NULL, NULL, NULL, NULL);
     let (novel, limited) =
         ((29, "new"), (5, ("ada", NULL, ["align"], NULL, NULL, NULL, "at night")));
     for cbor in [minicbor::to_vec(novel).unwrap(), minicbor::to_vec(limited).unwrap()] {
         let roster: Roster = minicbor::decode(&[&[0xa1, 7], &cbor[..]].concat()).unwrap();
         assert_eq!(read::<Roster>(&roster).get(7), Some(&Fact::Unknown(cbor)));
-        assert!(!roster.has(&[read((7, 0))]) && roster.has(&roster.marks()));
+        assert_eq!(roster.grants().count(), 0);
     }
     // As a release that did not know grants would have kept one.
     let kept = Fact::Unknown(minicbor::to_vec((5, grant)).unwrap());

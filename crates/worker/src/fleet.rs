@@ -1,17 +1,21 @@
 //! What a worker's journal holds of its fleet, and what it has made of each person.
 
 pub mod expiry;
+mod lease;
+mod log;
 mod plan;
 
-pub use plan::{Change, Planner};
+pub use lease::Lease;
+pub use plan::{Change, Index, Planner};
 
+use log::Log;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash,
-    fleet::{Fact, FactId, Roster},
+    fleet::{Entry, Fact, FactId, Head, Roster},
     policy::End,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Empty for all tasks, and `None` for no grant.
 type Tasks = Option<Vec<String>>;
@@ -34,6 +38,14 @@ pub enum Record {
     /// not undo it. `None` until the roster has been read again. It holds in any fleet.
     #[n(4)]
     Older(#[n(0)] Hash, #[n(1)] Option<Vec<FactId>>),
+    /// The entry at this place of the roster's log, if it still has one.
+    #[n(5)]
+    Entry(#[n(0)] Address, #[n(1)] u64, #[n(2)] Option<Entry>),
+    /// An entry of a branch that has been outranked, until the log has taken it in.
+    #[n(6)]
+    Orphan(#[n(0)] Address, #[n(1)] Head, #[n(2)] Option<Entry>),
+    #[n(7)]
+    Lease(#[n(0)] Address, #[n(1)] Lease),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -43,6 +55,9 @@ pub enum Subject {
     Expiry(Address, FactId),
     Left(Address),
     Older(Hash),
+    Entry(Address, u64),
+    Orphan(Address, Head),
+    Lease(Address),
 }
 
 /// What this worker has made of one person's entry.
@@ -84,7 +99,11 @@ pub struct Account {
 #[derive(Default)]
 pub struct Saved {
     rosters: BTreeMap<Address, Roster>,
+    logs: BTreeMap<Address, Log>,
+    leases: BTreeMap<Address, Lease>,
     accounts: BTreeMap<(Address, FactId), Account>,
+    /// Of the accounts that have not ended.
+    open_names: BTreeSet<(Address, String, FactId)>,
     expiries: BTreeMap<(Address, FactId), u64>,
     left: BTreeMap<Address, Option<u64>>,
     older: BTreeMap<Hash, Option<Vec<FactId>>>,
@@ -102,6 +121,9 @@ impl Record {
             Self::Expiry(fleet, id, _) => Subject::Expiry(fleet, id),
             Self::Left(fleet, _) => Subject::Left(fleet),
             Self::Older(name, _) => Subject::Older(name),
+            Self::Entry(fleet, place, _) => Subject::Entry(fleet, place),
+            Self::Orphan(fleet, head, _) => Subject::Orphan(fleet, head),
+            Self::Lease(fleet, _) => Subject::Lease(fleet),
         }
     }
 }
@@ -112,7 +134,20 @@ impl Saved {
             Record::Fact(fleet, id, fact) => {
                 self.rosters.entry(fleet).or_default().insert(id, fact)
             }
-            Record::Account(fleet, id, account) => drop(self.accounts.insert((fleet, id), account)),
+            Record::Account(fleet, id, account) => {
+                let name = (!account.ended).then(|| (fleet, account.name.clone(), id));
+                if let Some(last) = self.accounts.insert((fleet, id), account) {
+                    self.open_names.remove(&(fleet, last.name, id));
+                }
+                self.open_names.extend(name);
+            }
+            Record::Entry(fleet, place, entry) => {
+                log::set(&mut self.logs.entry(fleet).or_default().entries, place, entry)
+            }
+            Record::Orphan(fleet, head, entry) => {
+                log::set(&mut self.logs.entry(fleet).or_default().orphans, head, entry)
+            }
+            Record::Lease(fleet, lease) => drop(self.leases.insert(fleet, lease)),
             Record::Expiry(fleet, id, ran_ms) => drop(self.expiries.insert((fleet, id), ran_ms)),
             Record::Left(fleet, time_ms) => drop(self.left.insert(fleet, time_ms)),
             Record::Older(name, entries) => drop(self.older.insert(name, entries)),
@@ -131,6 +166,13 @@ impl Saved {
             }
             Subject::Left(fleet) => Record::Left(fleet, *self.left.get(&fleet)?),
             Subject::Older(name) => Record::Older(name, self.older.get(&name)?.clone()),
+            Subject::Entry(fleet, place) => {
+                Record::Entry(fleet, place, Some(self.log(fleet).entries.get(&place)?.clone()))
+            }
+            Subject::Orphan(fleet, head) => {
+                Record::Orphan(fleet, head, Some(self.log(fleet).orphans.get(&head)?.clone()))
+            }
+            Subject::Lease(fleet) => Record::Lease(fleet, self.lease(fleet)?),
         })
     }
 
@@ -141,6 +183,15 @@ impl Saved {
 
     pub fn roster(&self, fleet: Address) -> Option<&Roster> {
         self.rosters.get(&fleet)
+    }
+
+    pub fn log(&self, fleet: Address) -> &Log {
+        static EMPTY: Log = Log { entries: BTreeMap::new(), orphans: BTreeMap::new() };
+        self.logs.get(&fleet).unwrap_or(&EMPTY)
+    }
+
+    pub fn lease(&self, fleet: Address) -> Option<Lease> {
+        self.leases.get(&fleet).copied()
     }
 
     pub fn fact(&self, fleet: Address, id: FactId) -> Option<&Fact> {
@@ -179,6 +230,13 @@ impl Saved {
     pub fn followers(&self, fleet: Address) -> impl Iterator<Item = &str> {
         let own = self.open_accounts().filter(move |((of, _), _)| *of == fleet);
         own.filter(|(_, it)| it.is_local != Some(true)).map(|(_, it)| &*it.name)
+    }
+
+    fn is_open(&self, fleet: Address, name: &str) -> bool {
+        self.open_names
+            .range((fleet, name.into(), 0)..=(fleet, name.into(), FactId::MAX))
+            .next()
+            .is_some()
     }
 
     fn open_accounts(&self) -> impl Iterator<Item = (&(Address, FactId), &Account)> {

@@ -21,6 +21,6 @@ pub use machine::Command;
 pub use sealrun_client::unseal_recovery;
 pub use setup::{InitOptions, address, check, has_run, identity, init, lock, release};
 pub use shell::{
-    Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, greet_coordinator, recover,
-    retire, run, serve, serve_metrics, stop,
+    Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, recover, retire, run, serve,
+    serve_metrics, stop,
 };

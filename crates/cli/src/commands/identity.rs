@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use sealrun_client::{Fleet, Home};
 use sealrun_link::{LinkConfig, RelayUrl, UrlError};
-use sealrun_protocol::fleet::{Kind, Ticket};
+use sealrun_protocol::fleet::{Kind, Outcome, Ticket};
 use sealrun_protocol::{Address, Invitation};
 use serde_json::json;
 
@@ -70,10 +70,17 @@ pub async fn join(args: Join, format: Format) -> Result<()> {
         let invitation = Ticket::parse(Kind::Person, &pasted).map_err(bad)?;
         ensure!(args.name.is_none(), "a fleet names its own workers; leave the name out");
         trust_ca(&invitation.relays, &invitation.token)?;
-        let (fleet, workers) =
-            (&invitation.membership.fleet_name, Fleet::join(&dir, &invitation).await?);
-        let done = format!("joined {}; `sealrun workers` lists its workers", text::word(fleet));
-        return format.confirm(&json!({ "fleet": fleet, "workers": workers }), done);
+        let (outcome, workers) = Fleet::join(&dir, &invitation).await?;
+        let (fleet, is_left) = (&invitation.membership.fleet_name, outcome == Outcome::Left);
+        let done = match is_left {
+            true => format!(
+                "you join {} once its coordinator runs, unless the invitation has expired by then",
+                text::word(fleet)
+            ),
+            false => format!("joined {}; `sealrun workers` lists its workers", text::word(fleet)),
+        };
+        return format
+            .confirm(&json!({ "fleet": fleet, "workers": workers, "left": is_left }), done);
     }
     let invitation = pasted.parse::<Invitation>().map_err(bad)?;
     trust_ca(&invitation.relays, &invitation.token)?;

@@ -115,7 +115,7 @@ impl Client {
         let mut workers = Vec::new();
         for mut fleet in Fleet::all(self.home())? {
             fleet.read(BRIEF_PATIENCE).await?;
-            if fleet.roster().is_admin(self.address()) {
+            if fleet.is_admin() {
                 workers.extend(fleet.workers().map(|(name, at)| (name.to_owned(), at)));
             }
         }

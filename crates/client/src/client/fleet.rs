@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A worker may be unable to confirm anything until the coordinator is back.
+const WITHOUT_COORDINATOR: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Names the workers that have joined this home's fleets. A roster out of reach is no error.
@@ -21,10 +23,10 @@ impl Client {
         for mut fleet in Fleet::all(self.home())? {
             if let Err(error) = fleet.read(BRIEF_PATIENCE).await {
                 tracing::warn!("{error}");
-            } else if fleet.owes_confirmation()
+            } else if fleet.owes_edit()
                 && let Err(error) = fleet.repair().await
             {
-                tracing::warn!("the fleet's coordinator is not confirmed: {error}");
+                tracing::warn!("the fleet's coordinator waits for this administrator: {error}");
             }
             self.name_workers(&fleet).await?;
         }
@@ -72,8 +74,11 @@ impl Client {
         wait: Option<Duration>,
     ) -> Result<Vec<Option<Report>>> {
         self.name_workers(fleet).await?;
-        let marks = fleet.roster().marks();
-        let reports = join_all(workers.iter().map(|&it| self.confirm(it, &marks, wait))).await;
+        let mark = fleet.mark();
+        let reports = join_all(
+            workers.iter().map(|&it| self.confirm(it, &mark, self.patience_with(fleet), wait)),
+        )
+        .await;
         let answers = workers.iter().zip(&reports);
         fleet.note_answers(answers.filter_map(|(&at, it)| Some((at, it.as_ref()?.confirmed))))?;
         Ok(reports)
@@ -99,9 +104,9 @@ impl Client {
     /// Returns those that have not confirmed the roster.
     pub(crate) async fn greet_fleet(&self, fleet: &Fleet) -> Result<Vec<String>> {
         self.name_workers(fleet).await?;
-        let marks = fleet.roster().marks();
+        let mark = fleet.mark();
         let greet = async |(name, worker): (&str, Address)| {
-            let report = self.confirm(worker, &marks, None).await;
+            let report = self.confirm(worker, &mark, self.patience_with(fleet), None).await;
             if report.is_some() {
                 self.briefly(worker, self.query(worker, ClientMessage::Tasks)).await;
             }
@@ -112,7 +117,7 @@ impl Client {
 
     /// A name is never moved to another worker, where its job keys would be unspent. A worker that
     /// was enrolled again gets its new name beside the old.
-    async fn name_workers(&self, fleet: &Fleet) -> Result<()> {
+    pub(crate) async fn name_workers(&self, fleet: &Fleet) -> Result<()> {
         let choices = |name: &str| [name.to_owned(), format!("{}.{name}", fleet.name())];
         let workers = Vec::from_iter(fleet.workers().map(|(name, at)| (choices(name), at)));
         let removed = fleet.roster().parties(Kind::Worker).filter(|(_, it)| !it.is_live());
@@ -133,17 +138,22 @@ impl Client {
         .await
     }
 
+    fn patience_with(&self, fleet: &Fleet) -> Duration {
+        if fleet.is_current() { self.0.options.patience } else { WITHOUT_COORDINATOR }
+    }
+
     async fn confirm(
         &self,
         worker: Address,
-        marks: &[Mark],
+        mark: &Mark,
+        patience: Duration,
         wait: Option<Duration>,
     ) -> Option<Report> {
         let (mut last, mut pause) = (None, FIRST_PAUSE);
         let ask = async {
             while self.pin(worker).await.is_err() {}
             loop {
-                let message = ClientMessage::Fleet(Rng::system().u64(), marks.to_vec());
+                let message = ClientMessage::Fleet(Rng::system().u64(), mark.clone());
                 if let WorkerMessage::Fleet(_, report) = self.query(worker, message).await
                     && last.insert(report).confirmed
                 {
@@ -156,7 +166,7 @@ impl Client {
         let is_away =
             self.on_link_news(|it| (wait.is_none() && it.core.is_absent(worker)).then_some(()));
         tokio::select! {
-            _ = timeout(wait.unwrap_or(self.0.options.patience), ask) => {}
+            _ = timeout(wait.unwrap_or(patience), ask) => {}
             () = is_away => {}
         }
         last

@@ -208,8 +208,7 @@ impl<D: Disk> Mirror<D> {
     ) -> Result<Option<Clearance>, Error> {
         let Some(rules) = rules else { return Ok(None) };
         if let Some(ends) = &rules.ends
-            && let Some(end) = ends.of(reader).filter(|end| end.time_ms <= now.wall_ms)
-            && !registers::has_renewed(&mut self.store, ends, end.tags, now.wall_ms)?
+            && registers::has_lost_access(&mut self.store, ends, reader, now.wall_ms)?
         {
             return Ok(None);
         }

@@ -1,14 +1,9 @@
-//! Keeps the registers: what the relay's mirrors hold in common for others, and merge only forwards.
+//! Keeps the registers: what the relay's mirrors hold in common for fleets.
 //!
-//! A value is confirmed once a majority of the mirrors holds it. Four rules keep it so:
-//!
-//! - A new or restored disk answers no query until it has merged from every other listed node.
-//! - A mirror ignores a query that counts on a disk whose successor has read it. Otherwise a late
-//!   write could complete a majority with the lost disk's answer, after the refill.
-//! - Before it answers, a mirror merges from a majority. So one that was away shows every confirmed
-//!   value, and takes nothing that one forbids, such as a removed administrator's roster.
-//! - A succession is shown only once the mirror has stored that a majority voted for it. So where two
-//!   raced, a new disk learns from the others which one won.
+//! A party writes to a majority, and reads from one. The mirrors copy each other's registers, so that
+//! disks can be replaced one at a time. A new or restored disk has no *vote* until it has read every
+//! other listed node, and says so in its answers. Before it takes a bulletin, a mirror reads a majority,
+//! so that one which was away takes none from a removed administrator.
 //!
 //! Workers' redirects are copied along with them, so that they too outlast every disk.
 
@@ -19,7 +14,7 @@ mod standing;
 mod values;
 
 pub use reliance::Reliance;
-pub use values::{has_removed, has_renewed, is_register};
+pub use values::{has_lost_access, has_removed, is_register};
 
 use crate::{
     Error,
@@ -31,8 +26,8 @@ use peers::Peers;
 use sealrun_protocol::{
     Address, Envelope, Now, Rng, codec,
     fleet::{
-        Cursor, Exchange, MAX_ROSTER_BYTES, MAX_SUCCESSIONS, Put, Query, Registers, SealedRoster,
-        Succession, Value,
+        Bulletin, Cursor, Exchange, MAX_BULLETIN_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,
+        Value,
     },
     mirror::Redirect,
     old_claims::{Batch, check},
@@ -46,7 +41,7 @@ use std::{
 };
 use values::{Source, Writes};
 
-/// Of queries that wait for the vote or for the peers. A party repeats any that is dropped.
+/// Of queries that wait for the peers. A party repeats any that is dropped.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
@@ -64,8 +59,6 @@ pub struct Keeper {
     peers: Peers,
     changes: Changes,
     claims: OldClaims,
-    /// For each key with no chosen succession, the successor that each peer has voted for, and when.
-    votes: BTreeMap<Address, BTreeMap<Address, (Address, u64)>>,
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
 }
@@ -85,8 +78,8 @@ struct Waiting {
     query: Query,
     reply_to: (Route, u64),
     arrived: Now,
-    /// The read of the peers that comes first.
-    read: u64,
+    /// The read of the peers that comes first, if any does.
+    read: Option<u64>,
 }
 
 impl Keeper {
@@ -105,20 +98,17 @@ impl Keeper {
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
         let redirected = store.index.workers.iter().filter(|(_, log)| log.redirect.is_some());
         redirected.for_each(|(&worker, _)| changes.note(worker));
-        let (peers, (restore, votes, waiting, waiting_bytes)) =
-            (Peers::new(own, rng), Default::default());
-        let reliance = Reliance::default();
+        let (peers, reliance) = (Peers::new(own, rng), Reliance::default());
         Ok(Self {
             reliance,
             standing,
             saved,
-            restore,
+            restore: None,
             peers,
             changes,
             claims,
-            votes,
-            waiting,
-            waiting_bytes,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
         })
     }
 
@@ -151,23 +141,19 @@ impl Keeper {
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
         match event {
             LinkEvent::Up => self.peers.handle_up(now.tick),
-            LinkEvent::Mirrors(list) => {
-                self.peers.handle_mirrors(list, now.tick);
-                for (node, mirror) in self.peers.mirrors() {
-                    self.standing.mirrors.entry(node.into()).or_insert(mirror);
-                }
-            }
+            LinkEvent::Mirrors(list) => self.peers.handle_mirrors(list, now.tick),
             _ => {}
         }
     }
 
     /// [`Self::poll_answer`] answers it.
     pub fn handle_query(&mut self, query: Query, reply_to: (Route, u64), now: Now) {
-        let waiting =
-            Waiting { query, reply_to, arrived: now, read: self.peers.begin_read(now.tick) };
+        let read =
+            query.put.as_ref().and_then(Put::bulletin).map(|_| self.peers.begin_read(now.tick));
+        let waiting = Waiting { query, reply_to, arrived: now, read };
         if self.waiting_bytes < MAX_WAITING_BYTES {
             self.waiting_bytes += waiting.bytes();
-            self.waiting.push_back(waiting);
+            self.waiting.insert(read.map_or(0, |_| self.waiting.len()), waiting);
         }
     }
 
@@ -199,13 +185,15 @@ impl Keeper {
         has_room: bool,
         now: Now,
     ) -> Result<Option<Datagram>, Error> {
-        let (nonce, has_vote) = match message {
+        let nonce = match message {
             Exchange::Poll { mirror, nonce, cursor } => {
                 return self.page(mirror, nonce, cursor, store);
             }
-            Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
+            Exchange::Page { nonce, .. } => nonce,
         };
-        let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
+        if !self.peers.awaits(nonce) {
+            return Ok(None);
+        }
         let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else {
             return Ok(None);
         };
@@ -228,19 +216,10 @@ impl Keeper {
                 }
                 continue;
             }
-            let key = value.key();
-            let vote =
-                if let Value::Succession(at, it) = &value { Some((it.to(), *at)) } else { None };
             let writes = values::merge(store, value, source, now.wall_ms)?;
             let is_held = writes.is_empty() || has_room && self.write(writes, store)?;
             if !is_held {
                 return Ok(None);
-            }
-            let Some(key) = key else { continue };
-            if !matches!(values::held(store, key)?, Some(Value::Succession(..))) {
-                self.votes.remove(&key);
-            } else if let Some(vote) = vote.filter(|_| has_vote) {
-                self.votes.entry(key).or_default().insert(peer, vote);
             }
         }
         self.peers.handle_page(&message, reliance, now.tick);
@@ -270,25 +249,20 @@ impl Keeper {
         Ok(self.peers.due(self.has_vote(), now.tick))
     }
 
-    /// The answer to the next query that can have one: a datagram for each roster that it needs.
+    /// The answer to the next query that can have one: a datagram for each bulletin that it needs.
     /// `admits` says whether a party may store so many bytes under a key.
     pub fn poll_answer<D: Disk>(
         &mut self,
         store: &mut Store<D>,
         admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
     ) -> Result<Option<Vec<Datagram>>, Error> {
-        let has_vote = self.has_vote();
-        let is_ready = |it: &mut Waiting| has_vote && self.peers.is_majority_read(it.read);
+        let is_ready =
+            |it: &mut Waiting| it.read.is_none_or(|read| self.peers.is_majority_read(read));
         let Some(waiting) = self.waiting.pop_front_if(is_ready) else { return Ok(None) };
         self.waiting_bytes -= waiting.bytes();
         let Waiting { mut query, reply_to, arrived, .. } = waiting;
-        if self.counts_a_lost_disk(&query.voters) {
-            return Ok(Some(Vec::new()));
-        }
-        let put_key =
-            if let Some(Put::Succession(it)) = &query.put { Some(it.from()) } else { None };
         let value = query.put.take().map(|put| match put {
-            Put::Roster(roster) => Value::Roster(roster),
+            Put::Bulletin(bulletin) => Value::Bulletin(bulletin),
             Put::Succession(succession) => Value::Succession(0, succession),
         });
         if let Some((key, value)) = value.and_then(|value| Some((value.key()?, value))) {
@@ -297,17 +271,12 @@ impl Keeper {
                 self.write(writes, store)?;
             }
         }
-        let mut bare = Registers::default();
+        let mut bare = Registers { has_vote: self.has_vote(), ..Registers::default() };
         for &key in &query.successors_of {
             if bare.successions.len() < MAX_SUCCESSIONS {
-                bare.successions.extend(self.chosen(store, key)?);
+                bare.successions
+                    .extend(values::held(store, key)?.filter(|it| it.succession().is_some()));
             }
-        }
-        if let Some(key) = put_key
-            && let Some(Value::Succession(_, it) | Value::Chosen(_, it, _)) =
-                values::held(store, key)?
-        {
-            bare.vote = Some(it.to());
         }
         let head = (reply_to.0, Envelope::FleetAnswer(reply_to.1).encode());
         let datagram = |part| Datagram { to: vec![head.clone()], data: codec::encode(part).into() };
@@ -316,40 +285,6 @@ impl Keeper {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.peers.poll_timeout()
-    }
-
-    /// The key's succession, if this mirror has stored that it is chosen, or can do so now.
-    fn chosen<D: Disk>(
-        &mut self,
-        store: &mut Store<D>,
-        key: Address,
-    ) -> Result<Option<(u64, Succession)>, Error> {
-        let (time_ms, own) = match values::held(store, key)? {
-            Some(Value::Chosen(time_ms, chosen, majority_ms)) => {
-                return Ok(Some((majority_ms.unwrap_or(time_ms).min(time_ms), chosen)));
-            }
-            Some(Value::Succession(time_ms, own)) => (time_ms, own),
-            _ => return Ok(None),
-        };
-        let vote_of = |(_, peer)| self.votes.get(&key)?.get(&peer);
-        let agreeing = self.peers.mirrors().filter_map(vote_of).filter(|vote| vote.0 == own.to());
-        let mut times = Vec::from_iter(agreeing.map(|vote| vote.1).chain([time_ms]));
-        times.sort_unstable();
-        // The last vote of the first majority, so that no one slow clock revives an expired ticket.
-        let Some(last) = (0..times.len()).find(|&others| self.peers.is_majority(others)) else {
-            return Ok(None);
-        };
-        let chosen = Value::Chosen(time_ms, own.clone(), Some(times[last]));
-        let writes = values::merge(store, chosen, Source::Peer, time_ms)?;
-        if !self.write(writes, store)? {
-            return Ok(None);
-        }
-        self.votes.remove(&key);
-        Ok(Some((time_ms.min(times[last]), own)))
-    }
-
-    fn counts_a_lost_disk(&self, voters: &[Address]) -> bool {
-        voters.iter().any(|voter| self.standing.replaced.contains(voter))
     }
 
     fn has_merged(&self) -> bool {
@@ -388,7 +323,7 @@ impl Keeper {
         store.spill().map(|()| true)
     }
 
-    /// It goes only to a listed mirror's own address, so no stranger learns a nonce or a roster.
+    /// It goes only to a listed mirror's own address, so no stranger learns a nonce or a bulletin.
     fn page<D: Disk>(
         &mut self,
         mirror: Address,
@@ -396,12 +331,7 @@ impl Keeper {
         cursor: Cursor,
         store: &mut Store<D>,
     ) -> Result<Option<Datagram>, Error> {
-        let Some((node, _)) = self.peers.mirrors().find(|peer| peer.1 == mirror) else {
-            return Ok(None);
-        };
-        self.standing.note_reader(node, mirror);
-        let saved = self.saved.as_ref().map_or(&[][..], |saved| &saved.replaced);
-        if saved != self.standing.replaced && !self.save(store)? {
+        if !self.peers.has(mirror) {
             return Ok(None);
         }
         let run = self.changes.run;
@@ -415,7 +345,7 @@ impl Keeper {
             let value = values::read_entry(store, slot, seq)?;
             let redirect = store.worker(&slot).and_then(|log| log.redirect.as_deref());
             bytes += codec::encoded_len(&(&value, redirect));
-            if bytes > MAX_ROSTER_BYTES && count > 0 {
+            if bytes > MAX_BULLETIN_BYTES && count > 0 {
                 break;
             }
             page.0.extend(value);
@@ -456,17 +386,15 @@ impl Changes {
     }
 }
 
-/// Adds the rosters to an answer.
+/// Adds the bulletins to an answer.
 fn answer<D: Disk>(
     store: &mut Store<D>,
     query: &Query,
     bare: Registers,
 ) -> Result<Vec<Registers>, Error> {
-    let rosters = Vec::from_iter(values::rosters(store, query.fleet)?.into_iter().map(|it| it.1));
-    let mut digests = rosters.iter().map(SealedRoster::digest);
-    let (digest, others) = (digests.next(), digests.collect());
-    let bare = Registers { digest, others, ..bare };
-    let unknown = rosters.into_iter().filter(|roster| !query.known.contains(&roster.digest()));
-    let parts = Vec::from_iter(unknown.map(|it| Registers { roster: Some(it), ..bare.clone() }));
+    let held = Vec::from_iter(values::bulletins(store, query.fleet)?.into_iter().map(|it| it.1));
+    let bare = Registers { digests: held.iter().map(Bulletin::digest).collect(), ..bare };
+    let unknown = held.into_iter().filter(|it| !query.known.contains(&it.digest()));
+    let parts = Vec::from_iter(unknown.map(|it| Registers { bulletin: Some(it), ..bare.clone() }));
     Ok(if parts.is_empty() { vec![bare] } else { parts })
 }

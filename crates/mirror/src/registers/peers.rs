@@ -33,7 +33,6 @@ pub struct Peers {
 
 #[derive(Clone, Default)]
 struct Peer {
-    node: String,
     /// `None` for a node that has never been heard from. It may hold anything.
     mirror: Option<Address>,
     cursor: Cursor,
@@ -70,9 +69,9 @@ impl Peers {
         let is_listed = list.iter().any(|info| address(info) == Some(self.own));
         let others = list.iter().filter(|info| is_listed && address(info) != Some(self.own));
         let peer = |info: &MirrorInfo| {
-            let (node, mirror) = (info.node.clone(), address(info));
+            let mirror = address(info);
             let known = self.iter().find(|peer| peer.mirror == mirror).cloned();
-            Peer { node, mirror, ..known.unwrap_or_default() }
+            Peer { mirror, ..known.unwrap_or_default() }
         };
         self.peers = Some(others.map(peer).collect());
         // The relay sends each change, but any message may be lost.
@@ -90,9 +89,8 @@ impl Peers {
         self.newest_read
     }
 
-    /// The mirror that has this poll to answer.
-    pub fn awaited(&self, nonce: u64) -> Option<Address> {
-        self.iter().find(|peer| peer.poll.is_some_and(|(open, _)| open == nonce))?.mirror
+    pub fn awaits(&self, nonce: u64) -> bool {
+        self.iter().any(|peer| peer.poll.is_some_and(|(open, _)| open == nonce))
     }
 
     /// Call it once the page's values are stored.
@@ -142,9 +140,8 @@ impl Peers {
         reachable.map(|peer| peer.due_at).chain(self.list_at).min()
     }
 
-    /// Each node that has been heard from, with its mirror.
-    pub fn mirrors(&self) -> impl Iterator<Item = (&str, Address)> {
-        self.iter().filter_map(|peer| Some((&*peer.node, peer.mirror?)))
+    pub fn has(&self, mirror: Address) -> bool {
+        self.iter().any(|peer| peer.mirror == Some(mirror))
     }
 
     pub fn is_alone(&self) -> bool {
@@ -158,11 +155,7 @@ impl Peers {
 
     /// This mirror counts as one.
     pub fn is_majority_read(&self, read: u64) -> bool {
-        self.is_majority(self.iter().filter(|peer| peer.has_vote && peer.read_for >= read).count())
-    }
-
-    /// Whether so many peers make a majority with this mirror.
-    pub fn is_majority(&self, others: usize) -> bool {
+        let others = self.iter().filter(|peer| peer.read_for >= read).count();
         self.peers.as_ref().is_some_and(|peers| others + 1 >= quorum::size(peers.len() + 1))
     }
 
@@ -173,7 +166,7 @@ impl Peers {
 
     /// Whether what users have left here and on the peers would outlast one more disk.
     pub fn can_spare_a_disk(&self, own: &Reliance) -> bool {
-        let exists = |mirror| mirror == self.own || self.mirrors().any(|peer| peer.1 == mirror);
+        let exists = |mirror| mirror == self.own || self.has(mirror);
         self.iter().map(|peer| &peer.reliance).chain([own]).all(|it| it.has_a_spare(exists))
     }
 

@@ -2,17 +2,14 @@
 
 use crate::Error;
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, codec};
+use sealrun_protocol::codec;
 use sealrun_storage::{
     Disk,
     checksum::{self, crc32_be},
     fitted,
 };
-use std::collections::BTreeMap;
 
 const FILE: &str = "registers";
-/// Far more than can be replaced while one write is on its way.
-const MAX_REPLACED: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Standing {
@@ -22,13 +19,7 @@ pub struct Standing {
     /// The latest restore of the store by then. After another, it must merge again.
     #[n(1)]
     pub restore: Option<u64>,
-    /// The mirror of each other node.
-    #[n(2)]
-    pub mirrors: BTreeMap<String, Address>,
-    /// Mirrors whose successors have read this one, oldest first.
-    #[n(3)]
-    pub replaced: Vec<Address>,
-    // Release 0.4.0 stored other fields as numbers 4 and 5.
+    // Release 0.4.0 stored other fields as numbers 2 to 5.
 }
 
 impl Standing {
@@ -45,11 +36,5 @@ impl Standing {
     /// Waits for the disk. Returns `false` if that is full.
     pub fn save(&self, disk: &mut impl Disk) -> Result<bool, Error> {
         Ok(fitted(disk.replace(FILE, &checksum::append(codec::encode(self), crc32_be)))?)
-    }
-
-    pub fn note_reader(&mut self, node: &str, mirror: Address) {
-        self.replaced.extend(self.mirrors.insert(node.into(), mirror));
-        self.replaced.retain(|&other| other != mirror);
-        self.replaced.drain(..self.replaced.len().saturating_sub(MAX_REPLACED));
     }
 }

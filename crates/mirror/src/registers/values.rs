@@ -1,7 +1,7 @@
 //! What each register holds, and how a value merges into it.
 //!
 //! A value is a log of one entry, so it is synced, charged and scrubbed as a journal is. It lies
-//! under its key's address, and rosters that were written at the same time lie in further slots.
+//! under its key's address, and bulletins that were written at the same time lie in further slots.
 
 use crate::{
     Error,
@@ -9,13 +9,13 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, Hash, codec,
-    fleet::{GrantTag, MAX_COPIES, MAX_ROSTER_BYTES, SealedRoster, Value},
+    fleet::{Bulletin, MAX_BULLETIN_BYTES, MAX_COPIES, Value},
     mirror::Entry,
-    policy::Ends,
+    policy::{End, Ends},
 };
 use sealrun_storage::Disk;
 
-/// Fills a slot whose roster has been replaced. An entry cannot be empty.
+/// Fills a slot whose bulletin has been replaced. An entry cannot be empty.
 const VACANT: [u8; 64] = [0; 64];
 
 /// The slots that a value would change, with their new contents. Empty if it changes nothing.
@@ -23,11 +23,9 @@ pub type Writes = Vec<(Address, Vec<u8>)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
-    /// It must build on what is held, since the mirror's answer confirms it.
     Party,
-    /// It may have been confirmed, so it is kept beside what is held.
     Peer,
-    /// As from a peer, on a disk that has confirmed nothing yet, and so may still change its vote.
+    /// As from a peer, on a new disk, which takes over the peer's times.
     Refill,
 }
 
@@ -36,35 +34,40 @@ pub fn is_register(log: &Worker) -> bool {
     log.last.term > log.ballot.term
 }
 
-/// Whether any roster that is held for the fleet has removed this administrator.
+/// Whether any bulletin that is held for the fleet has removed this administrator.
 pub fn has_removed<D: Disk>(
     store: &mut Store<D>,
     fleet: Address,
     admin: Address,
 ) -> Result<bool, Error> {
-    Ok(rosters(store, fleet)?.iter().any(|(_, roster)| roster.has_removed(admin)))
+    Ok(bulletins(store, fleet)?.iter().any(|(_, bulletin)| bulletin.has_removed(admin)))
 }
 
-/// Whether each roster that is held for the fleet has since renewed the grant beyond that time.
-pub fn has_renewed<D: Disk>(
+/// Whether the fleet has revoked a reader since the policy, or let their grant run out.
+pub fn has_lost_access<D: Disk>(
     store: &mut Store<D>,
     ends: &Ends,
-    tags: [GrantTag; 2],
+    reader: Address,
     time_ms: u64,
 ) -> Result<bool, Error> {
-    let held = rosters(store, ends.fleet)?;
-    Ok(!held.is_empty() && held.iter().all(|(_, it)| it.renews(ends.version, tags, time_ms)))
+    let held = bulletins(store, ends.fleet)?;
+    let is_renewed = |end: End| {
+        let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version());
+        newest.is_some_and(|(_, it)| it.renews(ends.version, end.tags, time_ms))
+    };
+    Ok(held.iter().any(|(_, bulletin)| bulletin.has_revoked(reader, ends.version))
+        || ends.of(reader).is_some_and(|end| end.time_ms <= time_ms && !is_renewed(end)))
 }
 
-/// With their slots. The first is the one that the mirror votes for.
-pub fn rosters<D: Disk>(
+/// With their slots.
+pub fn bulletins<D: Disk>(
     store: &mut Store<D>,
     fleet: Address,
-) -> Result<Vec<(Address, SealedRoster)>, Error> {
+) -> Result<Vec<(Address, Bulletin)>, Error> {
     let mut held = Vec::new();
     for slot in Vec::from_iter(slots(store, fleet)) {
-        if let Some(Value::Roster(roster)) = read_entry(store, slot, 1)? {
-            held.push((slot, roster));
+        if let Some(Value::Bulletin(bulletin)) = read_entry(store, slot, 1)? {
+            held.push((slot, bulletin));
         }
     }
     Ok(held)
@@ -86,7 +89,7 @@ pub fn read_entry<D: Disk>(
     let mut buffer = Vec::new();
     let bytes = &store.read(at, &mut buffer)?.bytes[Entry::HEADER_BYTES..];
     let succession = |_| codec::decode(bytes).map(|(time_ms, it)| Value::Succession(time_ms, it));
-    Ok(codec::decode(bytes).map(Value::Roster).or_else(succession).or(codec::decode(bytes)).ok())
+    Ok(codec::decode(bytes).map(Value::Bulletin).or_else(succession).or(codec::decode(bytes)).ok())
 }
 
 pub fn write<D: Disk>(
@@ -116,74 +119,38 @@ pub fn merge<D: Disk>(
         return Ok(Writes::new());
     }
     Ok(match (value, held) {
-        (Value::Roster(roster), None | Some(Value::Roster(_))) => {
-            let held = rosters(store, key)?;
-            merge_roster(&roster, &held, &Vec::from_iter(slots(store, key)), from)
+        (Value::Bulletin(bulletin), None | Some(Value::Bulletin(_))) => {
+            let held = bulletins(store, key)?;
+            post(&bulletin, &held, &Vec::from_iter(slots(store, key)))
         }
-        (Value::Succession(time_ms, succession), held) => {
-            // Of two that are not chosen, a new disk takes the first, since a thief would come later.
-            let is_taken = held.is_none_or(|held| {
-                from == Source::Refill && matches!(held, Value::Succession(at, _) if time_ms < at)
-            });
-            // Its own clock otherwise, or one slow clock would revive an expired ticket everywhere.
+        (Value::Succession(time_ms, succession), None) if succession.is_genuine() => {
             let time_ms = if from == Source::Refill { time_ms } else { wall_ms };
-            let write = (first, codec::encode(&(time_ms, &succession)));
-            Writes::from_iter((is_taken && succession.is_genuine()).then_some(write))
+            vec![(first, codec::encode(&(time_ms, &succession)))]
         }
-        (
-            Value::Chosen(time_ms, chosen, majority_ms),
-            held @ (None | Some(Value::Succession(..))),
-        ) => {
-            let time_ms = match held {
-                Some(Value::Succession(at, vote)) if vote.to() == chosen.to() => at,
-                _ if from == Source::Refill => time_ms,
-                _ => wall_ms,
-            };
-            let is_genuine = chosen.is_genuine();
-            let write = (first, codec::encode(&Value::Chosen(time_ms, chosen, majority_ms)));
-            Writes::from_iter(is_genuine.then_some(write))
-        }
-        // Another majority may have had it sooner.
-        (Value::Chosen(_, other, Some(new_ms)), Some(Value::Chosen(time_ms, own, own_ms)))
-            if other.to() == own.to() && own_ms.is_none_or(|own_ms| new_ms < own_ms) =>
+        (ref chosen @ Value::Chosen(_, ref it, _), None | Some(Value::Succession(..)))
+            if it.is_genuine() =>
         {
-            vec![(first, codec::encode(&Value::Chosen(time_ms, own, Some(new_ms))))]
+            vec![(first, codec::encode(chosen))]
         }
         _ => Writes::new(),
     })
 }
 
-/// A mirror cannot read rosters, so it keeps each until one comes that has merged it.
-fn merge_roster(
-    new: &SealedRoster,
-    held: &[(Address, SealedRoster)],
-    slots: &[Address],
-    from: Source,
-) -> Writes {
-    let (bytes, copies) = (codec::encode(new), held.iter().map(|(_, roster)| roster));
+/// A mirror cannot read what a bulletin has left, so it keeps each until one comes whose writer had read it.
+fn post(new: &Bulletin, held: &[(Address, Bulletin)], slots: &[Address]) -> Writes {
+    let (bytes, copies) = (codec::encode(new), held.iter().map(|(_, bulletin)| bulletin));
     let is_old = copies.clone().any(|it| it == new || it.replaces(new));
-    if is_old || bytes.len() > MAX_ROSTER_BYTES || !new.is_signed_by_admin(copies) {
+    if is_old || bytes.len() > MAX_BULLETIN_BYTES || !new.is_signed_by_admin(copies) {
         return Writes::new();
     }
-    let (merged, kept): (Vec<_>, Vec<_>) = held.iter().partition(|(_, it)| new.replaces(it));
-    let mut writes = match kept.first().filter(|(slot, _)| *slot == slots[0]) {
-        None => vec![(slots[0], bytes)],
-        Some(_) if from == Source::Party => return Writes::new(),
-        Some((_, voted)) => {
-            let free = slots.iter().find(|&slot| kept.iter().all(|(other, _)| other != slot));
-            let worth = |it: &SealedRoster| (!new.has_removed(it.signer()), it.version());
-            let least = kept[1..].iter().min_by_key(|(_, it)| worth(it)).map(|(slot, _)| slot);
-            let Some(&spare) = free.or(least) else { return Writes::new() };
-            match from == Source::Refill && new.has_removed(voted.signer()) {
-                true => vec![(spare, codec::encode(voted)), (slots[0], bytes)],
-                false => vec![(spare, bytes)],
-            }
-        }
-    };
+    let (replaced, kept): (Vec<_>, Vec<_>) = held.iter().partition(|(_, it)| new.replaces(it));
+    let free = slots.iter().find(|&slot| kept.iter().all(|(other, _)| other != slot));
+    let worth = |it: &Bulletin| (it.version(), it.digest());
+    let least = || kept.iter().min_by_key(|it| worth(&it.1)).filter(|it| worth(&it.1) < worth(new));
+    let Some(&slot) = free.or_else(|| Some(&least()?.0)) else { return Writes::new() };
     // Last, since a crash keeps only the first of the writes.
-    let vacated = merged.iter().filter(|(slot, _)| writes.iter().all(|(other, _)| other != slot));
-    writes.extend(Writes::from_iter(vacated.map(|(slot, _)| (*slot, VACANT.into()))));
-    writes
+    let vacated = replaced.iter().filter(|it| it.0 != slot).map(|it| (it.0, VACANT.into()));
+    [(slot, bytes)].into_iter().chain(vacated).collect()
 }
 
 /// The holder of a key can make its address a journal, but nobody has the keys of the others.

@@ -8,7 +8,10 @@ mod names;
 pub use line::Line;
 pub use names::{Family, Namer};
 
-use crate::{Address, KeyName, fleet::{FactId, Offer, Page}};
+use crate::{
+    Address, KeyName,
+    fleet::{FactId, Offer, Page},
+};
 use minicbor::{Decode, Encode};
 
 /// Of keys as text, in each list of a call.

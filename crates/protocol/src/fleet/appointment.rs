@@ -108,7 +108,9 @@ impl Edit {
         let (host, entry) = live.ok_or_else(|| EditError::Unknown("worker", worker.into()))?;
         entry.address().ok_or_else(|| EditError::NotJoined(worker.into()))?;
         match self.roster.appointment().filter(|_| !recover) {
-            Some((_, last)) if last.origin == Origin::Ticket => self.add_appointment(host, Origin::Census),
+            Some((_, last)) if last.origin == Origin::Ticket => {
+                self.add_appointment(host, Origin::Census)
+            }
             Some((_, last)) if last.host == host => {}
             Some((id, _)) => self.add_appointment(host, Origin::Move(id)),
             None => self.add_appointment(host, Origin::Census),
@@ -118,8 +120,8 @@ impl Edit {
 
     /// Lets the coordinator go on without this worker's keys, or without this administrator's word.
     pub fn waive(&mut self, round: Round, name: &str) -> Result<(), EditError> {
-        let [entries, people] =
-            [Kind::Worker, Kind::Person].map(|kind| Vec::from_iter(self.named(kind, name).map(|it| it.0)));
+        let [entries, people] = [Kind::Worker, Kind::Person]
+            .map(|kind| Vec::from_iter(self.named(kind, name).map(|it| it.0)));
         if entries.is_empty() && people.is_empty() {
             return Err(EditError::Unknown("worker or administrator", name.into()));
         }

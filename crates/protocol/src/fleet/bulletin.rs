@@ -5,9 +5,7 @@
 
 use super::{
     Access, Admin, Change, Entry, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster, admin,
-    appointment::Rank,
-    entry::Signed,
-    history::History,
+    appointment::Rank, entry::Signed, history::History,
 };
 use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
 use minicbor::{Decode, Encode, bytes::ByteVec};
@@ -59,7 +57,7 @@ pub(super) struct Summary {
     /// Whom to ask for the log. It is only a hint.
     #[n(1)]
     pub host: Option<Address>,
-    /// The start of each revoked address, and the version that revoked it.
+    /// The start of each revoked address, and the version that revoked it, or the greatest if it is left.
     #[n(2)]
     revoked: BTreeMap<u64, u64>,
 }
@@ -89,7 +87,9 @@ impl Bulletin {
             seal(&reader_key(secret, id), codec::encode(&(key, is_admin.then_some(secret)))).into()
         });
         let revoked = state.revoked.iter().rev().take(MAX_REVOKED).rev();
-        let revoked = revoked.map(|&(address, version)| (start_of(address), version)).collect();
+        let ordered =
+            |version| if version > history.state().roster.version() { u64::MAX } else { version };
+        let revoked = revoked.map(|&(key, version)| (start_of(key), ordered(version))).collect();
         let mut contents = Contents {
             fleet: state.fleet,
             version: roster.version(),
@@ -107,7 +107,8 @@ impl Bulletin {
         }
         let mut room = free.saturating_sub(codec::encoded_len(&contents)).min(MAX_TAIL_BYTES);
         let entries = history.log().entries();
-        let fits = |it: &&Entry| room.checked_sub(codec::encoded_len(it)).map(|it| room = it).is_some();
+        let fits =
+            |it: &&Entry| room.checked_sub(codec::encoded_len(it)).map(|it| room = it).is_some();
         let tail = entries[entries.len() - entries.iter().rev().take_while(fits).count()..].into();
         contents.ciphertext = seal(&key, codec::encode(&News { tail, left }));
         Self(Signed::new(Label::Roster, &contents, signer))
@@ -196,7 +197,8 @@ pub(super) fn reader_key(secret: Secret, party: FactId) -> Secret {
 
 /// Administrators, then workers, then other people, each with whether it is an administrator.
 fn readers(roster: &Roster, time_ms: u64) -> impl Iterator<Item = (FactId, bool)> {
-    let admins = HashSet::<_>::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address));
+    let admins =
+        HashSet::<_>::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address));
     let is_admin = |it: &Party| it.address().is_some_and(|key| admins.contains(&key));
     let parties = roster.parties(Kind::Worker).chain(roster.parties(Kind::Person));
     let readers = parties.filter(|(_, it)| it.may_read(time_ms)).map(|(id, it)| (id, is_admin(it)));

@@ -129,7 +129,7 @@ impl Edit {
             return Err(EditError::Unknown("person", name.into()));
         }
         // A worker may have let the lost identity in again, or not have heard of its revocation.
-        if self.roster.is_revoked(name) {
+        if self.roster.revoked_names().contains(name) {
             self.count_revocation(name);
         }
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;

@@ -50,6 +50,8 @@ pub(super) struct History {
     pub roster: Roster,
     /// The authors of left edits that can no longer be ordered.
     pub dropped: Vec<Address>,
+    /// It grows whenever there may be something new to store.
+    pub revision: u64,
     log: Log,
     /// Another branch, while its entries are coming.
     rival: Option<Log>,
@@ -67,7 +69,17 @@ impl History {
             roster.apply(admin::as_roster(membership.fleet, membership.admins.clone()));
         }
         let (log, dropped) = (Log::replay(membership.fleet, entries), Vec::new());
-        Self { membership, roster, dropped, log, rival: None, orphans, left, is_settled: false }
+        Self {
+            membership,
+            roster,
+            dropped,
+            revision: 0,
+            log,
+            rival: None,
+            orphans,
+            left,
+            is_settled: false,
+        }
     }
 
     pub fn save(&self) -> Saved {
@@ -199,6 +211,12 @@ impl History {
             self.urgent().for_each(|(_, delta)| roster.apply(delta.facts));
         }
         self.roster = roster;
+        self.revision += 1;
+    }
+
+    pub fn leave_out(&mut self) {
+        self.roster.leave_out();
+        self.revision += 1;
     }
 
     /// The state after those of these changes that it takes.
@@ -221,7 +239,8 @@ impl History {
     /// An edit that has expired stays until another has taken its place, since the coordinator's
     /// clock decides, and it may have ordered the edit unheard.
     fn drop_the_refused(&mut self) {
-        let (length, fleet, mut refused) = (self.log.head().length, self.membership.fleet, Vec::new());
+        let (length, fleet, mut refused) =
+            (self.log.head().length, self.membership.fleet, Vec::new());
         let census = self.state().rank.census();
         self.with(&self.pending(), 0, |change, refusal| {
             if change.delta().is_none_or(|it| it.seen <= length || it.census != census) {
@@ -245,22 +264,34 @@ impl History {
 
     fn take(&mut self, entry: Entry) -> bool {
         let (fleet, orderer) = (self.membership.fleet, entry.orderer());
-        let Some((previous, _)) = entry.open(fleet) else { return false };
+        let Some((previous, change)) = entry.open(fleet) else { return false };
         let head = entry.head_after(previous);
         if self.log.contains(head) || self.rival.as_ref().is_some_and(|it| it.contains(head)) {
             return true;
+        }
+        // A ticket names those who were removed after their entries in the log that leads to it.
+        let is_news = self.membership.head.is_none() || self.is_found();
+        // Every past administrator has the fleet's own key, and so could begin another log.
+        let listed =
+            || Vec::from_iter(change.delta().iter().flat_map(|it| it.facts.admins()).cloned());
+        if is_news
+            && previous.length == 0
+            && !admin::leads_to(fleet, &self.roster, &listed(), orderer)
+        {
+            return false;
         } else if previous == self.log.head() {
-            // A ticket names those who were removed after their entries in the log that leads to it.
-            let is_news = self.membership.head.is_none() || self.is_found();
             let is_removed = self.roster.admin(fleet, orderer).is_some_and(|admin| admin.removed);
-            self.is_settled = false;
-            return !(is_removed && is_news) && self.log.append(entry);
+            let is_valid = !(is_removed && is_news) && self.log.append(entry);
+            self.is_settled &= !is_valid;
+            return is_valid;
         }
         if self.rival.as_ref().is_none_or(|rival| rival.head() != previous) {
             let trunk = self.rival.iter().chain([&self.log]).find(|log| log.contains(previous));
             // A stranger must not cause a replay.
             let is_known = previous.length == 0 || self.state().may_have_ordered(orderer);
-            let Some(trunk) = trunk.filter(|_| is_known && entry.is_genuine()) else { return false };
+            let Some(trunk) = trunk.filter(|_| is_known && entry.is_genuine()) else {
+                return false;
+            };
             let shared = trunk.entries()[..previous.length as usize].to_vec();
             let mut rival = Log::replay(fleet, shared);
             return rival.append(entry).then(|| self.rival = Some(rival)).is_some();

@@ -2,7 +2,6 @@
 
 use super::{
     Change, Entry, Head,
-    appointment::Rank,
     state::{Effect, State},
 };
 use crate::{Address, Identity};

@@ -101,8 +101,15 @@ impl Peer {
         self.talk.as_ref().is_some_and(|talk| talk.give_up_at.is_some())
     }
 
-    pub fn handle_link(&mut self, event: &LinkEvent, history: &mut History, now: Now) -> Option<Heard> {
-        if *event == LinkEvent::Absent(self.address) && let Some(talk) = &mut self.talk {
+    pub fn handle_link(
+        &mut self,
+        event: &LinkEvent,
+        history: &mut History,
+        now: Now,
+    ) -> Option<Heard> {
+        if *event == LinkEvent::Absent(self.address)
+            && let Some(talk) = &mut self.talk
+        {
             self.is_absent = true;
             talk.give_up_at = talk.give_up_at.min(Some(now.tick + talk.patience.1));
         }
@@ -134,7 +141,11 @@ impl Peer {
         let Patience(usual, if_absent) = talk.patience;
         let give_up_at = Some(now.tick + if self.is_absent { if_absent } else { usual });
         self.talk = Some(Talk { give_up_at, ..talk });
-        self.line.call(Call { number: self.rng.u64(), appointment: 0, question: Question::Log(offer) });
+        self.line.call(Call {
+            number: self.rng.u64(),
+            appointment: 0,
+            question: Question::Log(offer),
+        });
     }
 }
 
@@ -148,16 +159,15 @@ impl Talk {
         let shared = *self.shared.get_or_insert(self.after.length);
         let end = entries.iter().fold(self.after, |head, entry| entry.head_after(head));
         let has_more = !entries.is_empty() && end != page.head;
-        if !history.offer(entries) {
-            None
-        } else if has_more {
+        if history.offer(entries) && has_more {
             Some(self.ask(end, history))
         } else if history.log().head() != page.head {
             let from = if history.log().contains(page.head) { page.head.length } else { shared };
             self.send(from, history)
         } else {
             // Following another branch has made orphans, which go first.
-            let is_new = |it: &Change| matches!(it, Change::Orphan(_)) && !self.changes.contains(it);
+            let is_new =
+                |it: &Change| matches!(it, Change::Orphan(_)) && !self.changes.contains(it);
             let orphans = history.pending().into_iter().filter(|it| self.step > 0 && is_new(it));
             self.changes = orphans.chain(self.changes.clone()).collect();
             self.step = 0;

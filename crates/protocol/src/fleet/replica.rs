@@ -69,6 +69,8 @@ struct Errand {
     refusal: Option<Refusal>,
     /// What the mirrors have yet to be told.
     post: Option<Post>,
+    /// The further workers to ask, if that is wanted.
+    newcomers: Option<Vec<Address>>,
     asked: BTreeSet<Address>,
     /// The tickets that the mirrors have been asked about.
     tickets: BTreeSet<Address>,
@@ -89,11 +91,19 @@ enum Post {
 }
 
 impl Replica {
-    pub fn new(membership: Membership, identity: Arc<Identity>, saved: Saved, mut rng: Rng) -> Self {
+    pub fn new(
+        membership: Membership,
+        identity: Arc<Identity>,
+        saved: Saved,
+        mut rng: Rng,
+    ) -> Self {
         let board = Board::new(membership.fleet, rng.fork());
         let (secret, peer, errand, heard, ahead_ms, commands) = Default::default();
         let history = History::new(membership, saved);
-        Self { identity, history, secret, board, peer, errand, heard, ahead_ms, commands, rng }
+        let mut replica =
+            Self { identity, history, secret, board, peer, errand, heard, ahead_ms, commands, rng };
+        replica.settle();
+        replica
     }
 
     /// A new fleet, whose founder is its administrator and one of its people. It is not yet published.
@@ -107,7 +117,8 @@ impl Replica {
         entry.keys[0] = Address(Hash::labelled("sealrun/1/fleet/founder", &[&secret.0]).0);
         roster.insert(party, Fact::Party(entry));
         let (head, rank, host) = Default::default();
-        let membership = Membership { fleet, fleet_name, party, reader_key, admins, head, rank, host };
+        let membership =
+            Membership { fleet, fleet_name, party, reader_key, admins, head, rank, host };
         let mut replica = Self::new(membership, founder, Saved { roster, ..Saved::default() }, rng);
         replica.begin_log();
         replica.with_secret(Some(secret))
@@ -126,6 +137,13 @@ impl Replica {
         self.history.absorb(saved);
         self.secret = self.secret.or(secret);
         self.settle();
+        // The file still had them.
+        self.history.dropped.clear();
+    }
+
+    /// It changes whenever there may be something new to store.
+    pub fn revision(&self) -> u64 {
+        self.history.revision + u64::from(self.secret.is_some())
     }
 
     pub fn membership(&self) -> &Membership {
@@ -222,15 +240,19 @@ impl Replica {
 
     /// A read in progress starts again, since what it has so far may be older than the caller's news.
     pub fn read(&mut self, now: Now) {
-        self.errand = Errand { is_open: true, ..Errand::default() };
-        self.ask_mirrors(now.tick);
-        self.handle_timeout(now);
+        self.begin_read(false, now);
+    }
+
+    /// A read that also asks each worker whose use of a ticket only the mirrors show.
+    pub fn consult_workers(&mut self, now: Now) {
+        self.begin_read(true, now);
     }
 
     /// `None` unless this identity is an administrator. Read first.
     pub fn edit(&mut self, now: Now) -> Option<Edit> {
         let (signer, log) = (self.identity.clone(), self.history.log());
-        let secret = self.secret.filter(|_| self.history.is_found() && self.is_admin(signer.address()))?;
+        let secret =
+            self.secret.filter(|_| self.history.is_found() && self.is_admin(signer.address()))?;
         let (state, rank) = (self.history.expected(now.wall_ms), log.state().rank);
         let (head, host) = (Some(log.head()), log.state().host);
         let edit = Edit {
@@ -240,7 +262,10 @@ impl Replica {
                 follows: state.last_edit,
                 seen: log.head().length,
                 census: rank.census(),
-                expires_ms: now.wall_ms.saturating_add(self.ahead_ms).saturating_add(MAX_LIFETIME_MS),
+                expires_ms: now
+                    .wall_ms
+                    .saturating_add(self.ahead_ms)
+                    .saturating_add(MAX_LIFETIME_MS),
                 facts: state.roster.clone(),
             },
             membership: Membership { head, rank: Some(rank), host, ..self.membership().clone() },
@@ -353,6 +378,14 @@ impl Replica {
         self.peer.iter().filter_map(Peer::poll_timeout).chain(self.board.poll_timeout()).min()
     }
 
+    fn begin_read(&mut self, consults: bool, now: Now) {
+        let Errand { own, refusal, .. } = mem::take(&mut self.errand);
+        let newcomers = consults.then(Vec::new);
+        self.errand = Errand { is_open: true, own, refusal, newcomers, ..Errand::default() };
+        self.ask_mirrors(now.tick);
+        self.handle_timeout(now);
+    }
+
     fn begin(&mut self, own: Option<Change>, post: Option<Post>, now: Now) {
         own.iter().for_each(|change| self.history.leave(change.clone()));
         self.errand = Errand { is_open: true, own, post, ..Errand::default() };
@@ -410,10 +443,13 @@ impl Replica {
     fn next_to_ask(&self) -> Option<Address> {
         let (state, is_found) = (self.history.state(), self.history.is_found());
         let summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
-        let later = summaries.filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
-        let hints = later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
-        let is_new = |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
-        hints.chain(state.host).find(is_new)
+        let later = summaries
+            .filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
+        let hints =
+            later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
+        let is_new =
+            |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
+        hints.chain(self.errand.newcomers.iter().flatten().copied()).chain(state.host).find(is_new)
     }
 
     fn ask_worker(&mut self, address: Address, now: Now) {
@@ -423,7 +459,12 @@ impl Replica {
         let (peer, own) = (self.peer.get_or_insert_with(new), self.errand.own.as_ref());
         let mut changes = self.history.pending();
         changes.sort_by_key(|change| Some(change) == own);
-        peer.begin(&self.history, changes, if own.is_some() { FOR_A_CHANGE } else { FOR_A_READ }, now);
+        peer.begin(
+            &self.history,
+            changes,
+            if own.is_some() { FOR_A_CHANGE } else { FOR_A_READ },
+            now,
+        );
     }
 
     fn handle_heard(&mut self, peer: Address, heard: Heard, now: Now) {
@@ -432,8 +473,10 @@ impl Replica {
         self.refuse(refusal.filter(|(change, _)| Some(change) == own).map(|(_, why)| why));
         self.order_pending(now);
         if host != Some(peer) || !self.history.is_found() {
-        } else if is_member == Some(false) && self.own_entry().is_some_and(|it| it.address().is_some()) {
-            self.history.roster.leave_out();
+        } else if is_member == Some(false)
+            && self.own_entry().is_some_and(|it| it.address().is_some())
+        {
+            self.history.leave_out();
         } else if is_level && is_member == Some(true) {
             (self.heard, self.errand.is_heard) = (Some(began), true);
             self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
@@ -449,7 +492,12 @@ impl Replica {
                 _ => self.history.expected(now.wall_ms).judge(own, now.wall_ms).err(),
             }));
         }
-        match self.errand.post.as_ref().filter(|_| !matches!(self.outcome(), Outcome::Refused(_)))? {
+        match self
+            .errand
+            .post
+            .as_ref()
+            .filter(|_| !matches!(self.outcome(), Outcome::Refused(_)))?
+        {
             Post::Use(succession) => Some(Put::Succession((**succession).clone())),
             Post::Bulletin(signer) => {
                 let mut replaces = Vec::from_iter(self.board.bulletins.keys().copied());
@@ -463,7 +511,8 @@ impl Replica {
 
     /// Those of administrators who are not known to be removed.
     fn bulletins(&self) -> impl Iterator<Item = (&Bulletin, super::bulletin::Contents)> {
-        let verified = |it| Some((it, Bulletin::verify(it, self.membership().fleet, self.roster())?));
+        let verified =
+            |it| Some((it, Bulletin::verify(it, self.membership().fleet, self.roster())?));
         self.board.bulletins.values().filter_map(verified)
     }
 
@@ -478,9 +527,11 @@ impl Replica {
         if self.is_before_upgrade() {
             return upgrade::open_keys(self.roster());
         }
-        let (state, is_orderer) = (self.history.expected(0), self.is_orderer());
+        let (state, wants_all) =
+            (self.history.expected(0), self.is_orderer() || self.errand.newcomers.is_some());
         let unused = state.roster.unused_tickets();
-        let mut wanted = Vec::from_iter(unused.filter(|it| is_orderer || state.is_first_ticket(it.0)));
+        let mut wanted =
+            Vec::from_iter(unused.filter(|it| wants_all || state.is_first_ticket(it.0)));
         wanted.sort_by_key(|(_, party)| party.expires_ms);
         wanted.iter().rev().take(MAX_TICKETS).filter_map(|(_, party)| party.open_key()).collect()
     }
@@ -494,15 +545,21 @@ impl Replica {
 
     fn handle_posted(&mut self, put: &Put, answers: &[Registers]) {
         let quorum = self.board.quorum();
-        let has_quorum = |holds: &dyn Fn(&Registers) -> bool| answers.iter().filter(|it| holds(it)).count() >= quorum;
+        let has_quorum = |holds: &dyn Fn(&Registers) -> bool| {
+            answers.iter().filter(|it| holds(it)).count() >= quorum
+        };
         let (is_done, refusal) = match put {
             Put::Bulletin(own) => {
                 let digest = own.digest();
                 let is_removed = self.bulletins().any(|(it, _)| it.has_removed(own.signer()));
-                (has_quorum(&|it| it.digests.contains(&digest)), is_removed.then_some(Refusal::NotAdmin))
+                (
+                    has_quorum(&|it| it.digests.contains(&digest)),
+                    is_removed.then_some(Refusal::NotAdmin),
+                )
             }
             Put::Succession(own) => {
-                let user = |it: &Registers| it.successions.first()?.succession().map(Succession::to);
+                let user =
+                    |it: &Registers| it.successions.first()?.succession().map(Succession::to);
                 let is_used = has_quorum(&|it| user(it).is_some_and(|to| to != own.to()));
                 (!is_used && has_quorum(&|it| user(it).is_some()), is_used.then_some(Refusal::Used))
             }
@@ -520,14 +577,16 @@ impl Replica {
         let is_cut_short = answers.iter().any(|it| it.successions.len() >= super::MAX_SUCCESSIONS);
         let wants_more = |replica: &Self| {
             let wanted = replica.wanted_tickets();
-            is_cut_short && wanted != before || wanted.iter().any(|it| !replica.errand.tickets.contains(it))
+            is_cut_short && wanted != before
+                || wanted.iter().any(|it| !replica.errand.tickets.contains(it))
         };
         if self.is_before_upgrade() {
             self.read_earlier_release(answers);
             let has_log = self.bulletins().any(|(_, contents)| contents.summary.is_some());
             if wants_more(self) {
                 return self.ask_mirrors(now.tick);
-            } else if self.is_admin(self.identity.address()) && (has_log || !self.errand.is_unsure) {
+            } else if self.is_admin(self.identity.address()) && (has_log || !self.errand.is_unsure)
+            {
                 self.begin_log();
             }
         }
@@ -553,14 +612,21 @@ impl Replica {
 
     fn read_uses(&mut self, answers: &[Registers]) {
         let state = self.history.expected(0);
-        let tickets = state.roster.unused_tickets().filter_map(|(id, it)| Some((it.open_key()?, id)));
+        let tickets = state
+            .roster
+            .unused_tickets()
+            .filter_map(|(id, it)| Some((it.open_key()?, (id, it.kind))));
         let tickets = BTreeMap::from_iter(tickets);
-        let mut uses = Vec::from_iter(answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession));
+        let mut uses = Vec::from_iter(
+            answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession),
+        );
         // Of two who raced for a ticket, the one whom most mirrors have was told that it is left.
         let all = uses.clone();
         uses.sort_by_cached_key(|own| all.iter().filter(|it| it != &own).count());
         for succession in uses {
-            if let Some(&party) = tickets.get(&succession.from()) {
+            if let Some(&(party, kind)) = tickets.get(&succession.from()) {
+                let newcomers = self.errand.newcomers.iter_mut().filter(|_| kind == Kind::Worker);
+                newcomers.for_each(|all| all.push(succession.to()));
                 self.history.leave(Change::Succession(party, succession.clone().into()));
             }
         }
@@ -573,18 +639,21 @@ impl Replica {
     fn read_earlier_release(&mut self, answers: &[Registers]) {
         let (History { roster, membership, .. }, quorum) = (&mut self.history, self.board.quorum());
         let has_quorum = |sealed: &Bulletin| {
-            answers.iter().filter(|it| it.digests.first() == Some(&sealed.digest())).count() >= quorum
+            answers.iter().filter(|it| it.digests.first() == Some(&sealed.digest())).count()
+                >= quorum
         };
         let held = self.board.bulletins.values();
         self.secret = self.secret.or(upgrade::read_rosters(roster, membership, held, has_quorum));
         upgrade::follow_successions(roster, answers, quorum);
+        self.history.revision += 1;
     }
 
     /// Signs all that this administrator knows as a first entry. If the fleet has a log already,
     /// this one becomes an orphan, and so adds whatever the relay hid from that one's author.
     fn begin_log(&mut self) {
         let (fleet, facts) = (self.membership().fleet, self.roster().clone());
-        let first = Delta { fleet, follows: Hash::default(), seen: 0, census: 0, expires_ms: 0, facts };
+        let first =
+            Delta { fleet, follows: Hash::default(), seen: 0, census: 0, expires_ms: 0, facts };
         self.history.order(&first.sign(&self.identity), &self.identity, 0);
         self.settle();
     }

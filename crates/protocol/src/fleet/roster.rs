@@ -226,11 +226,13 @@ impl Roster {
         parties.filter(|(_, party)| party.is_unused())
     }
 
-    /// Whether this name is, or was, a person's, and has no identity or invitation now. Its grants
-    /// and groups stay, as the limits of the identity that may replace it.
-    pub fn is_revoked(&self, name: &str) -> bool {
-        let entries = self.parties(Kind::Person).filter(|(_, person)| person.name == name);
-        entries.map(|(_, person)| person.is_live()).max() == Some(false)
+    /// The people's names that have no identity or invitation now. Their grants and groups stay, as
+    /// the limits of the identities that may replace them.
+    pub fn revoked_names(&self) -> HashSet<&str> {
+        let (live, ended): (Vec<_>, _) = self.parties(Kind::Person).partition(|it| it.1.is_live());
+        let [live, ended] =
+            [live, ended].map(|all| HashSet::from_iter(all.iter().map(|it| &*it.1.name)));
+        &ended - &live
     }
 
     /// Those that have been removed too.
@@ -285,7 +287,9 @@ impl Roster {
                     continue;
                 }
                 _ if fact.is_ended() => fact.clone(),
-                (_, Fact::Grant(_) | Fact::Member { .. } | Fact::Admin(_) | Fact::Awaited(_)) => Fact::NONE,
+                (_, Fact::Grant(_) | Fact::Member { .. } | Fact::Admin(_) | Fact::Awaited(_)) => {
+                    Fact::NONE
+                }
                 // No grant is to this name, whoever is given theirs.
                 (_, Fact::Party(it)) if it.kind == Kind::Person => {
                     Fact::Party(Party { name: String::new(), ..it.clone() })
@@ -353,7 +357,10 @@ impl Fact {
 
     /// Whether it is of an identity or an office that has ended.
     pub(super) fn is_ended(&self) -> bool {
-        matches!(self, Self::Party(Party { ended_ms: Some(_), .. }) | Self::Admin(Admin { removed: true, .. }))
+        matches!(
+            self,
+            Self::Party(Party { ended_ms: Some(_), .. }) | Self::Admin(Admin { removed: true, .. })
+        )
     }
 
     fn advance(&mut self, to: &Self) {
@@ -396,6 +403,11 @@ impl Party {
     pub(super) fn succeed(&mut self, succession: &Succession) {
         self.keys.push(succession.to());
         self.is_new = succession.is_to_new_worker().then_some(true);
+    }
+
+    pub(super) fn may_read(&self, time_ms: u64) -> bool {
+        let is_worker = self.kind == Kind::Worker && self.address().is_some();
+        self.ended_ms.is_none_or(|at| is_worker && time_ms.saturating_sub(at) < GRACE_MS)
     }
 
     fn is_unused(&self) -> bool {

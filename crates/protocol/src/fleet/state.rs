@@ -148,13 +148,15 @@ impl State {
         let may_move = has(|it| matches!(it, Fact::Coordinator(_) | Fact::Unknown(_)))
             || self.first_ticket.is_some_and(|id| facts.get(id).is_some());
         let ended = Vec::from_iter(facts.facts().filter(|it| it.1.is_ended()).map(|it| it.0));
-        let ended = ended.into_iter().filter(|&id| self.roster.get(id).is_some_and(|it| !it.is_ended()));
+        let ended =
+            ended.into_iter().filter(|&id| self.roster.get(id).is_some_and(|it| !it.is_ended()));
         let ended = Vec::from_iter(ended);
 
         self.roster.apply(facts);
         self.end_offices(&ended, author);
         self.roster.count_entry(takes_away);
-        let keys = ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
+        let keys =
+            ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
         self.revoked.extend(keys.map(|&key| (key, self.roster.version())));
         self.edits.extend(edit);
         if let Some((digest, _)) = edit.filter(|_| is_barrier) {
@@ -183,7 +185,8 @@ impl State {
         } else if !is_first && !self.is_admin(author) {
             return Err(Refusal::NotAdmin);
         }
-        let delta = edit.read::<Delta>().filter(|it| it.fleet == self.fleet).ok_or(Refusal::Stale)?;
+        let delta =
+            edit.read::<Delta>().filter(|it| it.fleet == self.fleet).ok_or(Refusal::Stale)?;
         let (sort, Delta { follows, census, expires_ms, mut facts, .. }) = (delta.sort(), delta);
         let mut effect =
             Effect { author: Some(author), edit: Some((digest, true)), ..Effect::default() };
@@ -249,7 +252,8 @@ impl State {
 
     /// A revocation that was left also ends the keys and tickets that its author could not know of.
     fn end_offices(&mut self, ended: &[FactId], author: Option<Address>) {
-        let keys = ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
+        let keys =
+            ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
         let keys = keys.filter(|&&key| Some(key) != author && self.is_admin(key));
         let leaving = Vec::from_iter(keys.map(|&it| Admin { removed: true, ..Admin::trusted(it) }));
         if !leaving.is_empty() || ended.iter().any(|&id| self.roster.party(id).is_none()) {
@@ -274,7 +278,9 @@ impl State {
         let admins = facts.admins().filter(|it| !it.removed && Some(it.address) != except);
         let people = admins.filter_map(|admin| {
             let people = self.roster.parties(Kind::Person);
-            people.filter(|it| it.1.addresses().contains(&admin.address)).max_by_key(|it| it.1.is_live())
+            people
+                .filter(|it| it.1.addresses().contains(&admin.address))
+                .max_by_key(|it| it.1.is_live())
         });
         tickets.chain(people).map(|(id, _)| id).collect()
     }

@@ -17,7 +17,8 @@ pub(super) fn read_rosters<'a>(
     let (mut old, mut secret) = (Vec::from_iter(held.filter(is_old)), None);
     old.sort_by_key(|it| !has_quorum(it));
     // A mirror that missed an administrator's removal may hold what that one has written since.
-    let counts = |it: &&&Bulletin| has_quorum(it) || !old.iter().any(|by| by.has_removed(it.signer()));
+    let counts =
+        |it: &&&Bulletin| has_quorum(it) || !old.iter().any(|by| by.has_removed(it.signer()));
     for sealed in old.iter().filter(counts) {
         let Some(contents) = sealed.verify(fleet, roster) else { continue };
         roster.apply(admin::as_roster(fleet, contents.admins.clone()));
@@ -42,7 +43,10 @@ pub(super) fn open_keys(roster: &Roster) -> Vec<Address> {
 /// One counts if a mirror had stored that it was chosen, or a quorum has it.
 pub(super) fn follow_successions(roster: &mut Roster, answers: &[Registers], quorum: usize) {
     let mut votes = BTreeMap::<_, BTreeSet<_>>::new();
-    let values = answers.iter().enumerate().flat_map(|(at, it)| it.successions.iter().map(move |it| (at, it)));
+    let values = answers
+        .iter()
+        .enumerate()
+        .flat_map(|(at, it)| it.successions.iter().map(move |it| (at, it)));
     let mut values = Vec::from_iter(values);
     values.sort_by_key(|(_, value)| !matches!(value, Value::Chosen(..)));
     for (mirror, value) in values {
@@ -71,7 +75,9 @@ fn end_the_revoked(roster: &mut Roster) {
         _ => None,
     });
     let names = HashSet::<_>::from_iter(names);
-    for person in roster.parties_mut().filter(|it| it.kind == Kind::Person && names.contains(&it.name)) {
+    for person in
+        roster.parties_mut().filter(|it| it.kind == Kind::Person && names.contains(&it.name))
+    {
         person.ended_ms.get_or_insert(0);
     }
 }

@@ -8,12 +8,12 @@ mod wait;
 
 pub use wait::Wait;
 
-use crate::coordinator::{Line, View};
+use crate::coordinator::View;
 use sealrun_protocol::{
     Address, Identity, JobId, Rng, backoff,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Family, MAX_KEYS, MAX_NAMES, Question, Round,
-        Ruling, Upload,
+        Answer, Batch, Call, Claim, Delay, Done, Family, Line, MAX_KEYS, MAX_NAMES, Question,
+        Round, Ruling, Upload,
     },
     fleet::FactId,
     route::{LinkCommand, LinkEvent},
@@ -244,7 +244,7 @@ impl Claimant {
                 (self.turn, self.is_turn_unproven, self.ask_at) = (turn, true, now);
                 return;
             }
-            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) => {
+            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) | Answer::Log(_) => {
                 return self.put_back(flight);
             }
         };

@@ -191,7 +191,7 @@ impl Book {
             Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
             None if self.used_tickets.contains(id) => is_census,
             // The relay can hide that a ticket has been used.
-            None => is_census && (worker.is_live() || view.hosts.contains(id)),
+            None => is_census && (worker.is_live() || view.doubtful.contains(id)),
         };
         let all = view.workers.iter().filter(|(id, _)| !view.waived.contains(&(round, **id)));
         let names = all.filter(|(id, it)| is_awaited(id, it)).map(|(_, it)| it.name.clone());

@@ -6,12 +6,10 @@
 mod book;
 mod import;
 mod keys;
-mod line;
 mod office;
 mod view;
 
 pub use book::{Book, Office, Record, Subject};
-pub use line::Line;
 pub use view::View;
 
 use keys::Judge;
@@ -205,7 +203,7 @@ fn is_within_limits(question: &Question) -> bool {
             frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends)
         }
         Question::Holders(keys) => fit(keys),
-        Question::Fetch(_) | Question::Status => true,
+        Question::Fetch(_) | Question::Status | Question::Log(_) => true,
     }
 }
 
@@ -222,7 +220,10 @@ impl Context<'_> {
         } else if !(self.has_room && self.is_proven) {
             return Some(Delay::Journal);
         }
-        Some(self.book.awaited(office, self.view)).filter(|it| !it.is_empty()).map(Delay::Uploads)
+        let (workers, admins) = (self.book.awaited(office, self.view), &self.view.awaited_admins);
+        let admins =
+            (office.is_census && !admins.is_empty()).then(|| Delay::Administrators(admins.clone()));
+        Some(workers).filter(|it| !it.is_empty()).map(Delay::Uploads).or(admins)
     }
 
     fn filling(&self) -> Delay {

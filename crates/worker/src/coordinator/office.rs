@@ -1,9 +1,9 @@
 //! How a host takes office, and gets the keys that were spent before that.
 
-use super::{Context, Line, Office, Record, View, import::Import};
+use super::{Context, Office, Record, View, import::Import};
 use sealrun_protocol::{
     Identity, KeyName, Rng,
-    coordinator::{Answer, Call, Handover, Question},
+    coordinator::{Answer, Call, Handover, Line, Question},
     fleet::{FactId, Origin},
     route::{LinkCommand, LinkEvent},
 };

@@ -16,8 +16,10 @@ pub struct View {
     pub address: Option<Address>,
     /// The host that a move begins at.
     pub last_host: Option<Party>,
-    /// Every worker that has ever been appointed.
-    pub hosts: BTreeSet<FactId>,
+    /// The entries whose tickets may have been used, even if they have since been withdrawn.
+    pub doubtful: BTreeSet<FactId>,
+    /// The names of the administrators whose word a census waits for.
+    pub awaited_admins: Vec<String>,
     pub restrictions: u64,
     /// Those that have been removed too.
     pub workers: BTreeMap<FactId, Party>,
@@ -36,6 +38,8 @@ impl View {
             Fact::Coordinator(appointment) => roster.party(appointment.host).cloned(),
             _ => None,
         };
+        let awaited = roster.awaited().filter_map(|id| roster.party(id));
+        let admins = awaited.filter(|it| it.kind == Kind::Person).map(|it| it.name.clone());
         let mut view = Self {
             namer: Namer::of(fleet, roster)?,
             appointment: id,
@@ -43,7 +47,8 @@ impl View {
             host: host_of(id)?,
             address: roster.coordinators_address(),
             last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
-            hosts: BTreeSet::new(),
+            doubtful: roster.awaited().collect(),
+            awaited_admins: BTreeSet::from_iter(admins).into_iter().collect(),
             restrictions: roster.restrictions(),
             workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),
             joined: BTreeMap::new(),
@@ -61,7 +66,7 @@ impl View {
                 Fact::Freed(worker, names) => {
                     view.freed.extend(names.iter().map(|&it| (*worker, it)))
                 }
-                Fact::Coordinator(appointment) => _ = view.hosts.insert(appointment.host),
+                Fact::Coordinator(appointment) => _ = view.doubtful.insert(appointment.host),
                 Fact::Waived(round, worker) => _ = view.waived.insert((*round, *worker)),
                 _ => {}
             }

@@ -4,10 +4,13 @@ use super::{Account, Record, Tasks};
 use crate::state::{State, record::Grant};
 use sealrun_protocol::{
     Address, Hash,
-    fleet::{self, FactId, Kind, Membership, Party, Roster},
+    fleet::{self, Access, FactId, Kind, Membership, Party, Roster},
     policy::End,
 };
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
+};
 
 /// A change of grants, and the account that must commit with it.
 #[derive(Default)]
@@ -20,16 +23,38 @@ pub struct Change {
     pub account: Account,
 }
 
+/// A roster, arranged so that planning for one person does not go through all of it.
+pub struct Index<'a> {
+    roster: &'a Roster,
+    access: Access<'a>,
+    /// All of each person's entries, under the first.
+    entries: HashMap<FactId, Vec<(FactId, &'a Party)>>,
+}
+
 /// Decides the grants of one roster's people, one person at a time.
 pub struct Planner<'a> {
     pub state: &'a State,
     pub membership: &'a Membership,
     /// Without the grants that have expired.
-    pub roster: &'a Roster,
+    pub index: &'a Index<'a>,
     /// This worker's name in the roster, unless it has been removed.
     pub worker: Option<&'a str>,
     /// A name that no newcomer may get.
     pub reserved: &'a str,
+}
+
+impl<'a> Index<'a> {
+    pub fn of(roster: &'a Roster) -> Self {
+        let mut entries = HashMap::<_, Vec<_>>::new();
+        for (id, person) in roster.parties(Kind::Person) {
+            entries.entry(person.replaces.unwrap_or(id)).or_default().push((id, person));
+        }
+        Self { roster, access: Access::of(roster), entries }
+    }
+
+    fn entries(&self, first: FactId) -> impl Iterator<Item = (FactId, &'a Party)> {
+        self.entries.get(&first).into_iter().flatten().copied()
+    }
 }
 
 impl Account {
@@ -134,10 +159,10 @@ impl Planner<'_> {
             return self.end(id, person);
         }
         let address = person.address()?;
-        let tasks = self.worker.and_then(|name| self.roster.tasks(&person.name, name));
+        let tasks = self.worker.and_then(|name| self.index.access.tasks(&person.name, name));
         let mut account = self.account(id, person, tasks.is_some())?;
         let worker = self.worker.filter(|_| !account.name.is_empty());
-        let groups = worker.map(|_| self.roster.groups_of(&person.name));
+        let groups = worker.map(|_| self.index.access.groups_of(&person.name));
         account.groups = groups.into_iter().flatten().map(Into::into).collect();
         account.end = self.end_of_access(person, &account);
         // The worker's own administrator may have given the name to an address of their choice.
@@ -181,7 +206,7 @@ impl Planner<'_> {
                     && self.saved(id).is_none()
                     && (person.address().is_none() || holder.is_some_and(is_theirs))
             };
-            let entries = self.roster.parties(Kind::Person).filter(may_be_theirs);
+            let entries = self.index.roster.parties(Kind::Person).filter(may_be_theirs);
             Record::older(name, Some(entries.map(|(id, _)| id).collect()))
         };
         let names = self.state.names().into_iter();
@@ -191,7 +216,8 @@ impl Planner<'_> {
     /// The person's name here and all their grants, if any of those that count for them expires.
     pub fn expiring(&self, id: FactId, person: &Party) -> Option<(String, Vec<fleet::Grant>)> {
         let account = self.saved(id).filter(|it| !it.ended && it.is_local != Some(true))?;
-        let mut grants = Vec::from_iter(self.roster.grants_of(&person.name, self.worker?).cloned());
+        let mut grants =
+            Vec::from_iter(self.index.access.grants_of(&person.name, self.worker?).cloned());
         let for_good = |tasks| fleet::Grant { tasks, ..fleet::Grant::of_all(&person.name) };
         grants.extend(account.earlier.clone().map(for_good));
         grants.iter().any(|it| it.expires_ms.is_some()).then(|| (account.name.clone(), grants))
@@ -234,26 +260,27 @@ impl Planner<'_> {
     }
 
     fn is_taken(&self, name: &str) -> bool {
-        let mut open = self.state.fleet.open_accounts();
-        open.any(|((fleet, _), account)| *fleet == self.membership.fleet && account.name == name)
+        self.state.fleet.is_open(self.membership.fleet, name)
     }
 
     fn end_of_access(&self, person: &Party, account: &Account) -> Option<End> {
         let worker =
             self.worker.filter(|_| account.is_local != Some(true) && account.earlier.is_none())?;
-        let grants = self.roster.grants_of(&person.name, worker);
+        let grants = self.index.access.grants_of(&person.name, worker);
         let useful =
             grants.filter(|it| within(Some(it.tasks.clone()), account.limit.as_deref()).is_some());
         let last = useful.max_by_key(|grant| grant.expires_ms.unwrap_or(u64::MAX))?;
-        Some(End { time_ms: last.expires_ms?, tags: self.roster.tags_of(person.address()?, last) })
+        Some(End {
+            time_ms: last.expires_ms?,
+            tags: self.index.access.tags_of(person.address()?, last),
+        })
     }
 
     /// Of all the person's entries. The first is nobody's. 0.2.0 gave it their name between two identities.
     fn every_address(&self, id: FactId, person: &Party) -> Vec<Address> {
         let first = person.replaces.unwrap_or(id);
         let nobody = Address(Hash::labelled("sealrun/1/fleet/nobody", &[&first.to_be_bytes()]).0);
-        let entries = self.roster.parties(Kind::Person);
-        let same = entries.filter(|(id, other)| other.replaces.unwrap_or(*id) == first);
+        let same = self.index.entries(first);
         [nobody].into_iter().chain(same.flat_map(|(_, it)| it.addresses()).copied()).collect()
     }
 
@@ -275,9 +302,9 @@ impl Planner<'_> {
             local if is_local => (local.clone(), local.or(account.limit)),
             _ => (account.earlier, account.limit),
         };
-        let first = Some(person.replaces.unwrap_or(id));
-        let mut entries = self.roster.parties(Kind::Person);
-        let is_replaced = entries.any(|(_, next)| next.is_live() && next.replaces == first);
+        let first = person.replaces.unwrap_or(id);
+        let is_replaced =
+            self.index.entries(first).any(|(_, next)| next.is_live() && next.replaces.is_some());
         // A local grant passes to the next identity, unless a revocation came between. An earlier
         // release left no count, so its ending may have been one.
         let earlier = earlier.filter(|_| is_replaced && revocations == Some(0));
@@ -306,7 +333,11 @@ impl Planner<'_> {
             .filter(move |old| !is_handed_on(old))
             .filter_map(|old| self.state.grant_named(&old.name));
         own.chain(now).filter(|grant| {
-            !self.roster.present(Kind::Person).any(|it| it.0.addresses().contains(&grant.address))
+            !self
+                .index
+                .roster
+                .present(Kind::Person)
+                .any(|it| it.0.addresses().contains(&grant.address))
         })
     }
 
@@ -317,7 +348,10 @@ impl Planner<'_> {
         let is_theirs =
             |name: &&String| state.holder(name).is_some_and(|it| addresses.contains(&it));
         let live = self.live_grant(person);
-        let former = || state.grants.values().map(|grant| &grant.name).find(is_theirs);
+        let former = || {
+            addresses.iter().find(|&&address| state.has_had_grant(address))?;
+            state.grants.values().map(|grant| &grant.name).find(is_theirs)
+        };
         let name = match live.map(|grant| &grant.name).or_else(former) {
             // One identity has used two invitations. The first counts.
             Some(name) if self.is_taken(name) => return None,
@@ -333,9 +367,7 @@ impl Planner<'_> {
                 names.into_iter().find(is_unused)?
             }
         };
-        let first = person.replaces.unwrap_or(id);
-        let entries = self.roster.parties(Kind::Person);
-        let before = entries.filter(|(id, other)| other.replaces.unwrap_or(*id) == first);
+        let before = self.index.entries(person.replaces.unwrap_or(id));
         let accounts = before.filter_map(|(id, other)| Some((other.ended_ms, self.saved(id)?)));
         let last =
             accounts.filter(|(_, it)| !it.name.is_empty()).max_by_key(|(ended_ms, _)| *ended_ms);

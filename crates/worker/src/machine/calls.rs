@@ -198,8 +198,8 @@ impl<D: Disk> Worker<D> {
                 self.ask_to_release(caller, job, grant, &permits.unwrap_or_default())?
             }
             ClientMessage::Introduce(keys) => self.introduce(&keys),
-            ClientMessage::Fleet(number, marks) => self.report_to_fleet(caller, number, &marks),
-            ClientMessage::Coordinator(call) => self.answer_as_coordinator(caller, &call)?,
+            ClientMessage::Fleet(number, mark) => self.report_to_fleet(caller, number, &mark),
+            ClientMessage::Coordinator(call) => self.answer_as_coordinator(caller, *call)?,
             ClientMessage::Watch(job, _)
             | ClientMessage::CancelId(job)
             | ClientMessage::Request(job)

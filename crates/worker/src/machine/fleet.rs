@@ -2,8 +2,9 @@
 
 use super::{Result, Worker, grants::OWNER, sessions::Caller};
 use crate::{
+    claimant::Wait,
     fleet::{
-        self, Change, Planner,
+        self, Change, Index, Lease, Planner,
         expiry::{self, Moment},
     },
     state::{
@@ -12,10 +13,8 @@ use crate::{
     },
 };
 use sealrun_protocol::{
-    Address, JobId, codec,
-    fleet::{
-        Action, Fact, FactId, Grant, Kind, MAX_ROSTER_BYTES, Mark, Order, Replica, Report, Roster,
-    },
+    Address, JobId, Now, backoff, codec,
+    fleet::{Action, Fact, FactId, Grant, Kind, Mark, Offer, Order, Page, Replica, Report, Roster},
     job::Statement,
     message::WorkerMessage,
     route::LinkEvent,
@@ -30,12 +29,16 @@ use std::{
 
 /// Administrators tell a worker of a change at once. This is for when that is lost.
 const READ_INTERVAL: Duration = Duration::from_secs(300);
+/// After a read that the coordinator did not answer.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// Anyone can claim to have news.
 const SHORTEST_READ_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker with mirrors of its own must still answer while the relay's are away.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(10);
 /// Room for one person's records, which must commit together.
 const PERSON_BYTES: usize = 128 * 1024;
+/// Up to so many bytes of facts commit together. A restart works out any others from the log.
+const FACT_BYTES: usize = 192 * 1024;
 const LISTED_JOBS: usize = 200;
 pub const BY_ORDER: &str = "cancelled by the fleet's administrator";
 
@@ -53,6 +56,12 @@ pub struct Fleet {
 
 struct Member {
     replica: Replica,
+    /// The replica's revision that has been recorded.
+    recorded: Option<u64>,
+    /// The coordinator's last word in this run, and when it was asked for.
+    lease: Option<(Duration, Lease)>,
+    /// The reads since one had that word.
+    unanswered: u32,
     is_reading: bool,
     read_at: Duration,
     next_read_at: Duration,
@@ -73,6 +82,18 @@ struct Member {
 }
 
 impl Member {
+    fn read_again_if_unanswered(&mut self, now: Duration) {
+        let roster = self.replica.roster();
+        let has_none = roster.version() > 0 && roster.appointment().is_none();
+        if self.replica.is_current() || roster.is_left_out() || has_none {
+            self.unanswered = 0;
+        } else {
+            self.next_read_at =
+                self.next_read_at.min(now + backoff(FIRST_RETRY, self.unanswered, READ_INTERVAL));
+            self.unanswered = self.unanswered.saturating_add(1);
+        }
+    }
+
     fn read_soon(&mut self) {
         if !self.is_reading {
             self.next_read_at = self.next_read_at.min(self.read_at + SHORTEST_READ_INTERVAL);
@@ -114,6 +135,23 @@ impl<D: Disk> Worker<D> {
             || self.is_expiry_due()
     }
 
+    /// Why the worker has had no word on its roster for too long. No job starts then either.
+    pub(super) fn awaited_coordinator(&self) -> Option<Wait> {
+        let Member { replica, lease, .. } = self.fleet.member.as_ref()?;
+        let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
+        let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
+        // The fleet gives no grant on a worker that has yet to join, or has been removed.
+        (is_due
+            && !replica.is_orderer()
+            && replica.own_entry().is_some_and(|it| it.address().is_some()))
+        .then(|| {
+            self.claims
+                .as_ref()
+                .and_then(|it| it.host())
+                .map_or(Wait::Unnamed, |it| Wait::Silent(it.into()))
+        })
+    }
+
     /// While this holds, calls wait.
     pub(super) fn awaits_roster(&self) -> bool {
         let member = self.fleet.member.as_ref();
@@ -150,12 +188,12 @@ impl<D: Disk> Worker<D> {
     pub(super) fn note_local_word(&mut self, name: &str) -> Result {
         self.fleet.expiring.remove(name);
         if let Some((membership, roster)) = self.config.fleet.clone().zip(self.roster().cloned()) {
-            let (membership, roster) = (&membership, &roster);
+            let (membership, index) = (&membership, &Index::of(&roster));
             for (id, person) in roster.parties(Kind::Person) {
                 let planner = Planner {
                     state: &self.state,
                     membership,
-                    roster,
+                    index,
                     worker: None,
                     reserved: OWNER,
                 };
@@ -199,12 +237,16 @@ impl<D: Disk> Worker<D> {
                 // Jobs may have waited for a renewal.
                 self.grants_narrowed |= member.is_stale;
                 member.is_stale = false;
+                member.read_again_if_unanswered(now.tick);
             }
             has_caught_up = member.stale_until.take_if(|at| is_read || *at <= now.tick).is_some();
             if is_read || has_caught_up {
                 // What the clock has gained on the running time is journalled now and then.
                 self.fleet.is_applied &= member.expiry.is_none();
+            }
+            if member.stale_until.is_none() {
                 self.save_roster()?;
+                self.renew_lease(is_read)?;
             }
             if is_read {
                 self.order_revocations()?;
@@ -234,11 +276,11 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Answers at once, so that a worker that cannot commit still shows why. The caller asks again.
-    pub(super) fn report_to_fleet(&mut self, caller: Caller, number: u64, marks: &[Mark]) {
+    pub(super) fn report_to_fleet(&mut self, caller: Caller, number: u64, mark: &Mark) {
         let mut report = Report { confirmed: false, status: None };
         if let Some(member) = &mut self.fleet.member {
-            let roster = self.state.fleet.roster(member.replica.membership().fleet);
-            let has_all = roster.is_some_and(|roster| roster.has(marks));
+            let has_all =
+                member.replica.has(mark) && member.recorded == Some(member.replica.revision());
             if !has_all {
                 member.read_soon();
             }
@@ -253,13 +295,30 @@ impl<D: Disk> Worker<D> {
         self.sessions.send(caller.session, WorkerMessage::Fleet(number, report));
     }
 
+    /// The page must wait for the commit.
+    pub(super) fn answer_about_log(
+        &mut self,
+        caller: Address,
+        offer: Offer,
+    ) -> Result<Option<Page>> {
+        let Some(member) = &mut self.fleet.member else { return Ok(None) };
+        let page = member.replica.answer(caller, offer, self.now);
+        if page.is_member.is_none() {
+            // Its use of a ticket may have been left on the mirrors.
+            member.read_soon();
+        } else if member.replica.roster().name_of(Kind::Worker, caller).is_some() {
+            // The page renews a lease, which a copy that has been replaced must not do.
+            self.reserve(0)?;
+        }
+        self.save_roster().map(|()| Some(page))
+    }
+
     /// Says which nodes hold up the roster, if any do.
     pub(super) fn awaited_nodes(&self) -> Option<String> {
         let member = self.fleet.member.as_ref().filter(|member| !member.away.is_empty())?;
         self.is_roster_stale().then(|| {
             format!(
-                "the relay's nodes {}. A fleet needs most nodes, and all of them after one has been \
-                 rebooted or restored. Bring them back. Only if one is gone for good, have the \
+                "the relay's nodes {}. A fleet needs most nodes. Bring them back. Only if one is gone for good, have the \
                  relay's host run `sealrun relay forget URL`",
                 member.away.join(", ")
             )
@@ -296,9 +355,13 @@ impl<D: Disk> Worker<D> {
 
     fn new_member(&mut self) -> Option<Member> {
         let membership = self.config.fleet.clone()?;
-        let saved = self.state.fleet.roster(membership.fleet).cloned().unwrap_or_default();
+        let roster = self.state.fleet.roster(membership.fleet).cloned().unwrap_or_default();
+        let saved = self.state.fleet.log(membership.fleet).for_replica(roster);
         Some(Member {
-            replica: Replica::new(membership, saved, self.rng.fork()),
+            replica: Replica::new(membership, self.identity.clone(), saved, self.rng.fork()),
+            recorded: None,
+            lease: None,
+            unanswered: 0,
             is_reading: false,
             read_at: self.now.tick,
             next_read_at: self.now.tick,
@@ -322,10 +385,37 @@ impl<D: Disk> Worker<D> {
         status.to_string()
     }
 
-    /// Journals the facts that have changed, and obeys the new orders.
+    fn renew_lease(&mut self, is_read: bool) -> Result {
+        let Some(Member { replica, lease, .. }) = &self.fleet.member else { return Ok(()) };
+        let (membership, last) = (replica.membership(), lease.map(|(asked_at, _)| asked_at));
+        let (fleet, recorded) = (membership.fleet, self.state.fleet.lease(membership.fleet));
+        // A fleet with no coordinator gets one lease in which to name it.
+        let is_first = recorded.is_none() && membership.predates_coordinator();
+        let own = (is_first || is_read && replica.is_orderer()).then_some(self.now);
+        let Some(asked) = own.or(replica.heard()).filter(|it| Some(it.tick) > last) else {
+            return Ok(());
+        };
+        let lease = self.lease_from(asked);
+        self.fleet.member.iter_mut().for_each(|member| member.lease = Some((asked.tick, lease)));
+        match lease.is_worth_recording(recorded) {
+            true => self.record(Record::Fleet(fleet::Record::Lease(fleet, lease))),
+            false => Ok(()),
+        }
+    }
+
+    fn lease_from(&self, asked: Now) -> Lease {
+        let since_ms = self.now.tick.saturating_sub(asked.tick).as_millis() as u64;
+        Lease { wall_ms: asked.wall_ms, ran_ms: self.state.clock.ran_ms().saturating_sub(since_ms) }
+    }
+
+    /// Journals the entries and the facts that have changed, and obeys the new orders.
     fn save_roster(&mut self) -> Result {
-        let Some(Member { replica, .. }) = &self.fleet.member else { return Ok(()) };
-        let fleet = replica.membership().fleet;
+        let Some(Member { replica, recorded, .. }) = &mut self.fleet.member else { return Ok(()) };
+        let (fleet, revision) = (replica.membership().fleet, replica.revision());
+        if replica.roster().version() == 0 || recorded.replace(revision) == Some(revision) {
+            return Ok(());
+        }
+        let entries = self.state.fleet.log(fleet).changes(fleet, replica);
         let is_new = |(id, fact): &(_, &Fact)| self.state.fleet.fact(fleet, *id) != Some(fact);
         let new = replica.roster().facts().filter(is_new);
         let new: Vec<_> = new.map(|(id, fact)| (id, fact.clone())).collect();
@@ -337,6 +427,7 @@ impl<D: Disk> Worker<D> {
                 self.obey(&order.action)?;
             }
         }
+        entries.into_iter().try_for_each(|record| self.record(Record::Fleet(record)))?;
         let records = new.into_iter().map(|(id, fact)| fleet::Record::Fact(fleet, id, fact));
         let records: Vec<_> = records.collect();
         if records.is_empty() {
@@ -345,7 +436,7 @@ impl<D: Disk> Worker<D> {
         // Joining a fleet is no new invitation of the people who are in it.
         let revoked = self.roster().is_none().then(|| self.state.revoked_locally());
         let bytes = codec::encoded_len(&records) + revoked.as_ref().map_or(0, |_| PERSON_BYTES);
-        self.reserve(bytes.min(MAX_ROSTER_BYTES))?;
+        self.reserve(bytes.min(FACT_BYTES))?;
         self.fleet.is_applied = false;
         records.into_iter().try_for_each(|record| self.record_for_fleet(record))?;
         self.follow_roster();
@@ -354,12 +445,13 @@ impl<D: Disk> Worker<D> {
 
     fn order_revocations(&mut self) -> Result {
         let Some(member) = &mut self.fleet.member else { return Ok(()) };
-        if mem::replace(&mut member.is_ordered, true) {
+        if member.replica.roster().version() == 0 || mem::replace(&mut member.is_ordered, true) {
             return Ok(());
         }
-        let (membership, roster) = (member.replica.membership(), member.replica.roster());
+        let (membership, roster) = (member.replica.membership(), member.replica.expected(self.now));
+        let index = &Index::of(&roster);
         let planner =
-            Planner { state: &self.state, membership, roster, worker: None, reserved: OWNER };
+            Planner { state: &self.state, membership, index, worker: None, reserved: OWNER };
         planner.order_revocations().into_iter().try_for_each(|it| self.record_for_fleet(it))
     }
 
@@ -406,14 +498,15 @@ impl<D: Disk> Worker<D> {
             _ => None,
         });
         self.fleet.cancelled = cancelled.collect();
+        let index = &Index::of(roster);
         for (id, person) in self.state.people_in_turn(membership.fleet, roster) {
             let planner =
-                Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
+                Planner { state: &self.state, membership, index, worker, reserved: OWNER };
             if let Some(change) = planner.plan(id, person) {
                 self.change_account(membership.fleet, id, change)?;
             }
         }
-        let planner = Planner { state: &self.state, membership, roster, worker, reserved: OWNER };
+        let planner = Planner { state: &self.state, membership, index, worker, reserved: OWNER };
         let people = roster.parties(Kind::Person);
         self.fleet.expiring = people.filter_map(|(id, it)| planner.expiring(id, it)).collect();
         self.keep_an_owner(roster)

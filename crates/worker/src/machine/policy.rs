@@ -45,6 +45,7 @@ impl Policy {
 
     pub fn note_record(&mut self, record: &Record) {
         match record {
+            Record::Fleet(crate::fleet::Record::Lease(..)) => {}
             Record::Grant(_) | Record::Owner(_) | Record::Fleet(_) => self.note_change(),
             _ => self.is_unwritten |= record.is_deletion(),
         }
@@ -200,7 +201,7 @@ impl<D: Disk> Worker<D> {
     fn ends(&self) -> Option<Ends> {
         let holder = |(name, end)| Some((self.state.grant_named(name)?.address, end));
         let (fleet, version) = (self.config.fleet.as_ref()?.fleet, self.roster()?.version());
-        Ends::new(fleet, version, self.state.fleet.ends().filter_map(holder))
+        Some(Ends::new(fleet, version, self.state.fleet.ends().filter_map(holder)))
     }
 
     /// The owner, and every administrator of the worker's fleet.

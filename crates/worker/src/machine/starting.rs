@@ -142,6 +142,7 @@ impl<D: Disk> Worker<D> {
             Obstacle::Suspended => self.suspend(job)?,
             // No other job could use its slot.
             Obstacle::Roster
+            | Obstacle::Lease(_)
             | Obstacle::DiskFull
             | Obstacle::FolderGone
             | Obstacle::JournalFull

@@ -4,7 +4,6 @@ mod calls;
 mod control;
 mod effects;
 mod headroom;
-mod joining;
 mod launcher;
 mod metrics;
 mod originals;
@@ -15,7 +14,6 @@ mod settings;
 mod stopping;
 
 pub use control::admin;
-pub use joining::greet_coordinator;
 pub use launcher::Launcher;
 pub use metrics::serve_metrics;
 pub use restore::recover;

@@ -4,8 +4,12 @@ mod local;
 
 use crate::bench::{Bench, DAY, HOUR, OWNER};
 use sealrun_protocol::{
-    Envelope, Identity, Rng, codec,
-    fleet::{Action, Edit, Grant, Put, Query, Registers, Replica, Succession, Terms},
+    Envelope, Identity, Now, Rng, codec,
+    coordinator::{Answer, Call, Question},
+    fleet::{
+        Action, Change, Edit, FactId, Grant, Offer, Put, Query, Registers, Replica, Succession,
+        Terms, Ticket, Value,
+    },
     job::{KeyScope, Reason, Request, State, Verdict},
     message::{ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo},
@@ -17,9 +21,7 @@ const BOB: usize = 1;
 const SECOND: Duration = Duration::from_secs(1);
 
 struct Admin {
-    identity: Arc<Identity>,
     replica: Replica,
-    successions: Vec<(u64, Succession)>,
 }
 
 /// The worker has read a roster that allows Bob.
@@ -33,48 +35,54 @@ fn enrol(bench: Bench) -> (Bench, Admin) {
     (bench, admin)
 }
 
+/// The worker hosts the coordinator.
 fn join(mut bench: Bench) -> (Bench, Admin) {
     let identity = Arc::new(Identity::from_text(&bench.users[OWNER].to_text()).unwrap());
-    let replica = Replica::found("core".into(), ("ada".into(), identity.address()), Rng::seeded(2));
-    let mut admin = Admin { identity, replica, successions: Vec::new() };
+    let replica = Replica::found("core".into(), "ada".into(), identity, Rng::seeded(2));
+    let mut admin = Admin { replica };
     let keys = Some(bench.identity.public().clone());
     let mirrors = vec![MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None }];
     admin.replica.handle_link(&LinkEvent::Mirrors(mirrors), bench.now);
 
-    let terms = Terms { ttl_ms: 1000, ..Terms::default() };
+    let terms = Terms { ttl_ms: DAY_MS, ..Terms::default() };
     let (ticket, invitation) = admin.edit(&mut bench, |edit| {
-        (edit.enrol("seq", 1000).unwrap(), edit.invite("bob", &terms).unwrap())
+        (edit.enrol("seq", DAY_MS).unwrap(), edit.invite("bob", &terms).unwrap())
     });
     for (ticket, user) in [(&ticket, &*bench.identity), (&invitation, &bench.users[BOB])] {
-        admin.successions.push((0, Succession::new(&Identity::from_seed(ticket.seed), user)));
+        let succession = Succession::new(&Identity::from_seed(ticket.seed), user);
+        bench.registers.as_mut().unwrap().successions.push(Value::Succession(0, succession));
     }
-    admin.edit(&mut bench, |_| ());
     bench.settings.insert_str(0, &format!("fleet = '{}'", ticket.membership));
     bench.restart();
+    admin.catch_up(&mut bench, Vec::new());
     (bench, admin)
 }
 
 impl Admin {
-    /// Leaves the changed roster on the relay, and does not tell the worker.
+    /// Leaves the edit on the relay, and does not tell the worker.
     fn edit<T>(&mut self, bench: &mut Bench, change: impl FnOnce(&mut Edit) -> T) -> T {
-        let mut edit = self.replica.edit(self.identity.clone(), bench.now).unwrap();
+        let mut edit = self.replica.edit(bench.now).unwrap();
         let value = change(&mut edit);
         self.replica.publish(edit, bench.now);
         self.answer(bench);
         value
     }
 
-    /// Plays the relay's mirror.
+    /// Plays a relay that has one mirror, and calls the worker absent.
     fn answer(&mut self, bench: &mut Bench) {
-        while let Some(LinkCommand::Send(mut datagram)) = self.replica.poll_command() {
-            if let Some(Put::Roster(roster)) = codec::decode::<Query>(&datagram.data).unwrap().put {
-                let (digest, successions) = (Some(roster.digest()), self.successions.clone());
-                bench.registers = Some(Registers {
-                    digest,
-                    roster: Some(roster),
-                    successions,
-                    ..Registers::default()
-                });
+        self.replica.handle_link(&LinkEvent::Absent(bench.address()), bench.now);
+        while self.replica.is_busy() {
+            let Some(LinkCommand::Send(mut datagram)) = self.replica.poll_command() else {
+                let tick = self.replica.poll_timeout().unwrap();
+                self.replica.handle_timeout(Now { tick, ..bench.now });
+                continue;
+            };
+            if let Some(Put::Bulletin(bulletin)) =
+                codec::decode::<Query>(&datagram.data).unwrap().put
+            {
+                let (digests, bulletin) = (vec![bulletin.digest()], Some(bulletin));
+                bench.registers =
+                    Some(Registers { digests, bulletin, successions: Vec::new(), has_vote: true });
             }
             let (from, head) = datagram.to.remove(0);
             let Ok(Envelope::FleetQuery(number)) = Envelope::decode(&head) else { panic!() };
@@ -86,7 +94,7 @@ impl Admin {
     }
 
     fn is_confirmed(&self, bench: &mut Bench) -> bool {
-        let question = ClientMessage::Fleet(1, self.replica.roster().marks());
+        let question = ClientMessage::Fleet(1, self.replica.mark());
         matches!(&bench.ask(OWNER, question)[..], [WorkerMessage::Fleet(1, it)] if it.confirmed)
     }
 
@@ -103,19 +111,38 @@ impl Admin {
     /// The user joins, and the worker is told.
     fn invite(&mut self, bench: &mut Bench, name: &str, terms: &Terms, user: usize) {
         let ticket = self.edit(bench, |edit| edit.invite(name, terms).unwrap());
-        self.hand_over(bench, &Identity::from_seed(ticket.seed), user);
+        self.accept(bench, &ticket, user);
     }
 
-    fn hand_over(&mut self, bench: &mut Bench, from: &Identity, user: usize) {
-        self.successions.push((0, Succession::new(from, &bench.users[user])));
-        (0..2).for_each(|_| self.edit(bench, |_| ()));
+    fn accept(&mut self, bench: &mut Bench, ticket: &Ticket, user: usize) {
+        let succession = Succession::new(&Identity::from_seed(ticket.seed), &bench.users[user]);
+        self.hand_over(bench, ticket.membership.party, succession);
+    }
+
+    fn hand_over(&mut self, bench: &mut Bench, party: FactId, succession: Succession) {
         self.tell(bench);
+        self.catch_up(bench, vec![Change::Succession(party, succession.into())]);
     }
 
-    fn tell(&self, bench: &mut Bench) {
+    /// Has the worker order these, and takes its log.
+    fn catch_up(&mut self, bench: &mut Bench, changes: Vec<Change>) {
+        let question = Question::Log(Offer { changes, ..Offer::default() });
+        let call = Call { number: 1, appointment: 0, question };
+        let Some(WorkerMessage::Coordinator(_, answer)) =
+            bench.ask(OWNER, ClientMessage::Coordinator(call.into())).pop()
+        else {
+            panic!()
+        };
+        let Answer::Log(page) = *answer else { panic!() };
+        let offer = Offer { entries: page.entries.unwrap(), ..Offer::default() };
+        self.replica.answer(bench.address(), offer, bench.now);
+    }
+
+    fn tell(&mut self, bench: &mut Bench) {
         self.is_confirmed(bench);
         bench.pass(SECOND);
         assert!(self.is_confirmed(bench));
+        self.catch_up(bench, Vec::new());
     }
 }
 
@@ -175,11 +202,12 @@ fn a_worker_that_nobody_tells_finds_a_revocation_by_itself() {
 fn old_rosters_and_orders_change_nothing_after_the_journal_has_been_compacted() {
     let (mut bench, mut admin) = fleet();
     let worker = bench.address();
-    admin.edit(&mut bench, |edit| edit.order(worker, Action::Pause(None)).unwrap());
+    admin.edit(&mut bench, |edit| edit.order(worker, Action::Pause(None)));
     admin.tell(&mut bench);
     let (old, pause) = (bench.registers.clone(), bench.worker.status().pauses[0].id.clone());
     admin.edit(&mut bench, |edit| {
-        edit.order(worker, Action::Resume(pause)).and(edit.revoke("bob")).unwrap();
+        edit.order(worker, Action::Resume(pause));
+        edit.revoke("bob").unwrap();
     });
     admin.tell(&mut bench);
 
@@ -195,7 +223,7 @@ fn old_rosters_and_orders_change_nothing_after_the_journal_has_been_compacted() 
 #[test]
 fn only_an_administrator_sees_the_status_and_leaving_ends_the_fleets_grants() {
     let (mut bench, _) = fleet();
-    let mut sees = |user| match &bench.ask(user, ClientMessage::Fleet(1, Vec::new()))[..] {
+    let mut sees = |user| match &bench.ask(user, ClientMessage::Fleet(1, Default::default()))[..] {
         [WorkerMessage::Fleet(_, report)] => report.status.is_some(),
         other => panic!("{other:?}"),
     };
@@ -215,7 +243,7 @@ fn a_job_that_was_cancelled_from_afar_before_it_arrived_does_not_run() {
     let (mut bench, mut admin) = fleet();
     let (worker, request) = (bench.address(), bench.request(BOB, "echo", |_| ()));
     let job = Request::id(&request);
-    admin.edit(&mut bench, |edit| edit.order(worker, Action::Cancel(job)).unwrap());
+    admin.edit(&mut bench, |edit| edit.order(worker, Action::Cancel(job)));
     admin.tell(&mut bench);
     bench.submit(BOB, &request);
     bench.pass(SECOND);
@@ -240,19 +268,17 @@ fn a_worker_that_was_removed_during_a_long_absence_ends_the_fleets_grants() {
 }
 
 #[test]
-fn an_administrators_roster_overrules_a_second_use_of_an_invitation() {
+fn a_second_use_of_an_invitation_gets_no_grant() {
     let (mut bench, mut admin) = fleet();
-    let terms = Terms { ttl_ms: 1000, ..Terms::default() };
-    let holder = admin.edit(&mut bench, |edit| edit.invite("cy", &terms).unwrap()).seed;
-    let (holder, rightful) = (Identity::from_seed(holder), Identity::generate(&mut Rng::seeded(9)));
-    let second = Succession::new(&holder, &bench.users[2]);
-    bench.registers.as_mut().unwrap().successions.push((0, second));
-    admin.tell(&mut bench);
-    assert!(bench.card(2).grant.is_some());
-
-    admin.successions.push((0, Succession::new(&holder, &rightful)));
-    (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
-    admin.tell(&mut bench);
+    let terms = Terms { ttl_ms: DAY_MS, ..Terms::default() };
+    let ticket = admin.edit(&mut bench, |edit| edit.invite("cy", &terms).unwrap());
+    let (holder, rightful) =
+        (Identity::from_seed(ticket.seed), Identity::generate(&mut Rng::seeded(9)));
+    admin.hand_over(&mut bench, ticket.membership.party, Succession::new(&holder, &rightful));
+    let second = Value::Succession(0, Succession::new(&holder, &bench.users[2]));
+    bench.registers.as_mut().unwrap().successions.push(second);
+    bench.restart();
+    admin.accept(&mut bench, &ticket, 2);
     assert!(bench.card(2).grant.is_none());
 }
 
@@ -431,9 +457,12 @@ fn a_replaced_persons_queue_waits_for_their_new_laptop() {
     bench.finish(first);
     bench.pass(DAY);
     let laptop = Identity::generate(&mut Rng::seeded(9));
-    admin.successions.push((0, Succession::new(&Identity::from_seed(ticket.seed), &laptop)));
-    admin.successions.push((0, Succession::new(&laptop, &bench.users[2])));
-    (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
+    let first = Succession::new(&Identity::from_seed(ticket.seed), &laptop);
+    let both = [first, Succession::new(&laptop, &bench.users[2])];
+    admin.catch_up(
+        &mut bench,
+        both.map(|it| Change::Succession(ticket.membership.party, it.into())).into(),
+    );
     admin.tell(&mut bench);
     assert_eq!((bench.spawned.len(), bench.worker.status().suspended), (1, 2));
 
@@ -451,11 +480,7 @@ fn a_new_laptop_keeps_the_limits_that_were_set_on_the_worker() {
     bench.command(Command::Allow { name: "bob".into(), address, tasks }).unwrap().unwrap();
     let terms = Terms { ttl_ms: 3 * DAY_MS, replace: true, ..Terms::default() };
     let ticket = admin.edit(&mut bench, |edit| edit.invite("bob", &terms).unwrap());
-    admin
-        .successions
-        .push((0, Succession::new(&Identity::from_seed(ticket.seed), &bench.users[2])));
-    (0..2).for_each(|_| admin.edit(&mut bench, |_| ()));
-    admin.tell(&mut bench);
+    admin.accept(&mut bench, &ticket, 2);
     let [allowed, other] = ["echo", "single"].map(|task| bench.start(2, task));
     assert_eq!((bench.runs(allowed), bench.runs(other)), (1, 0));
 }

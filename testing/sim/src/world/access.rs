@@ -157,9 +157,8 @@ impl World {
 
     /// A write that reaches this mirror alone.
     pub fn put_on(&mut self, node: usize, fleet: Address, put: Put) {
-        let (known, successors_of, voters) = Default::default();
-        let data =
-            codec::encode(&Query { fleet, put: Some(put), known, successors_of, voters }).into();
+        let (known, successors_of) = Default::default();
+        let data = codec::encode(&Query { fleet, put: Some(put), known, successors_of }).into();
         let (from, head) = (self.add_probe(Probe::Write), Envelope::FleetQuery(0).encode());
         let event = LinkEvent::Delivery(Delivery { from, head, data });
         self.step_mirror(node, |mirror, now| mirror.handle_link(&event, now));

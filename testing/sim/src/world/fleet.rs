@@ -4,7 +4,10 @@ use super::{Who, World};
 use crate::Promise;
 use sealrun_protocol::{
     Address, Envelope, Identity, Now, Secret,
-    fleet::{Edit, EditError, FactId, Kind, Membership, Replica, Roster, Succession, Ticket},
+    fleet::{
+        Access, Edit, EditError, FactId, Membership, Outcome, Refusal, Replica, Roster, Saved,
+        Succession, Ticket,
+    },
     route::LinkEvent,
 };
 use std::{
@@ -17,12 +20,14 @@ pub const LAPTOPS: usize = 4;
 /// The task that people who were invited with limits must never get.
 const FORBIDDEN_TASK: &str = "reagent";
 
-type Change = Box<dyn FnOnce(&mut Edit) -> Result<Confirmed, EditError>>;
+type Change = Box<dyn Fn(&mut Edit) -> Result<Confirmed, EditError>>;
 
 #[derive(Default)]
 pub struct Fleet {
     pub laptops: Vec<Laptop>,
     pub confirmed: Confirmed,
+    /// The revocations that were left for the coordinator.
+    pub left: Confirmed,
     /// The relay loses the mirrors' answers about the roster to every worker, and nothing else.
     pub is_withheld: bool,
     /// The relay has answered from its past, so a reader may miss what was confirmed.
@@ -46,14 +51,19 @@ pub struct Laptop {
     replica: Option<Replica>,
     /// It goes with the process, and is then neither done nor undone.
     errand: Option<Errand>,
-    saved: Option<(Membership, Roster, Option<Secret>)>,
+    saved: Option<(Membership, Saved, Option<Secret>)>,
 }
 
 enum Errand {
     /// Must show what had been confirmed when it began.
     Read(Confirmed, Option<Change>),
-    Publish(Confirmed),
-    HandOver(FactId, Address),
+    /// What it would confirm, and the change to make again if another comes first.
+    Publish(Confirmed, Option<Change>),
+    /// The edit that the coordinator waits for, and the change that follows it.
+    Owed(Change),
+    /// The read that comes first.
+    Join(Box<Succession>),
+    HandOver(Address),
 }
 
 impl Fleet {
@@ -69,7 +79,11 @@ impl Laptop {
     }
 
     pub fn roster(&self) -> &Roster {
-        &self.saved.as_ref().expect("it is in a fleet").1
+        &self.saved.as_ref().expect("it is in a fleet").1.roster
+    }
+
+    pub fn replica(&self) -> Option<&Replica> {
+        self.replica.as_ref()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -82,7 +96,7 @@ impl Laptop {
 }
 
 impl Confirmed {
-    fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.tickets.extend(other.tickets);
         self.ended.extend(other.ended);
         self.removed_admins.extend(other.removed_admins);
@@ -109,8 +123,9 @@ impl Confirmed {
                 return Some(format!("{}'s former key holds their place again", party.name));
             }
         }
+        let access = Access::of(roster);
         let has_more = |name: &&String| {
-            let tasks = roster.tasks(name, "any");
+            let tasks = access.tasks(name, "any");
             tasks.is_some_and(|it| it.is_empty() || it.iter().any(|task| task == FORBIDDEN_TASK))
         };
         self.limited.iter().find(has_more).map(|name| format!("{name} has lost their limits"))
@@ -121,18 +136,19 @@ impl Confirmed {
 impl World {
     /// Makes a fleet, which the laptop's next edit publishes.
     pub fn found_fleet(&mut self, laptop: usize, founder: &str) {
-        let founder = (founder.into(), self.fleet.laptops[laptop].identity.address());
-        let replica = Replica::found("core".into(), founder, self.dice.rng());
+        let identity = self.fleet.laptops[laptop].identity.clone();
+        let replica = Replica::found("core".into(), founder.into(), identity, self.dice.rng());
         let laptop = &mut self.fleet.laptops[laptop];
         laptop.saved = Some(save(&replica));
         laptop.replica = Some(replica);
     }
 
-    /// The laptop forgets what it has read, and goes by this ticket.
-    pub fn paste(&mut self, laptop: usize, ticket: &Ticket) {
+    /// The laptop forgets what it has read, and goes by this ticket for this identity.
+    pub fn paste(&mut self, laptop: usize, ticket: &Ticket, identity: Arc<Identity>) {
         if self.is_idle(laptop) {
+            self.fleet.laptops[laptop].identity = identity;
             self.fleet.laptops[laptop].saved =
-                Some((ticket.membership.clone(), Roster::default(), None));
+                Some((ticket.membership.clone(), Saved::default(), None));
             self.boot_laptop(laptop);
         }
     }
@@ -146,7 +162,7 @@ impl World {
     pub fn edit_roster(
         &mut self,
         laptop: usize,
-        change: impl FnOnce(&mut Edit) -> Result<Confirmed, EditError> + 'static,
+        change: impl Fn(&mut Edit) -> Result<Confirmed, EditError> + 'static,
     ) {
         let errand = Errand::Read(self.owed_to_a_reader(), Some(Box::new(change)));
         self.begin(laptop, errand, Replica::read);
@@ -154,9 +170,8 @@ impl World {
 
     /// Publishes without reading first, as a thief would, who does not want the news.
     pub fn edit_blindly(&mut self, laptop: usize, change: impl FnOnce(&mut Edit)) {
-        let signer = self.fleet.laptops[laptop].identity.clone();
-        self.begin(laptop, Errand::Publish(Confirmed::default()), |replica, now| {
-            if let Some(mut edit) = replica.edit(signer, now) {
+        self.begin(laptop, Errand::Publish(Confirmed::default(), None), |replica, now| {
+            if let Some(mut edit) = replica.edit(now) {
                 change(&mut edit);
                 replica.publish(edit, now);
             }
@@ -164,16 +179,22 @@ impl World {
     }
 
     /// Uses a ticket, or changes a key.
-    pub fn hand_over(&mut self, laptop: usize, ticket: &Ticket, succession: Succession) {
-        self.paste(laptop, ticket);
-        let errand = Errand::HandOver(ticket.membership.party, succession.to());
-        self.begin(laptop, errand, |replica, now| replica.hand_over(succession, now));
+    pub fn hand_over(
+        &mut self,
+        laptop: usize,
+        ticket: &Ticket,
+        succession: Succession,
+        caller: Arc<Identity>,
+    ) {
+        self.paste(laptop, ticket, caller);
+        self.begin(laptop, Errand::Join(succession.into()), Replica::read);
     }
 
     pub(super) fn boot_laptop(&mut self, laptop: usize) {
         let laptop = &mut self.fleet.laptops[laptop];
-        laptop.replica = laptop.saved.clone().map(|(membership, roster, secret)| {
-            Replica::new(membership, roster, self.dice.rng()).with_secret(secret)
+        laptop.replica = laptop.saved.clone().map(|(membership, saved, secret)| {
+            Replica::new(membership, laptop.identity.clone(), saved, self.dice.rng())
+                .with_secret(secret)
         });
     }
 
@@ -220,38 +241,67 @@ impl World {
             Errand::Read(before, _) if before.removed_admins.contains(&identity.address()) => {}
             Errand::Read(before, change) => {
                 self.report.count("fleet: a roster was read");
-                let is_left_out = replica.roster().is_left_out();
-                if let Some(what) = before.missing_from(replica.roster()).filter(|_| !is_left_out) {
+                if let Some(what) =
+                    before.missing_from(replica.roster()).filter(|_| replica.is_current())
+                {
                     self.checker.fail(Promise::Access, what);
                 }
-                if let Some(change) = change
-                    && let Some(mut edit) = replica.edit(identity.clone(), now)
-                    && let Ok(effect) = change(&mut edit)
-                {
-                    self.begin(laptop, Errand::Publish(effect), |it, now| it.publish(edit, now));
+                match (change, replica.owed_edit(now)) {
+                    (Some(change), Some(edit)) => {
+                        self.begin(laptop, Errand::Owed(change), |it, now| it.publish(edit, now))
+                    }
+                    (Some(change), None) => self.publish(laptop, change, now),
+                    (None, _) => {}
                 }
             }
-            Errand::Publish(effect)
-                if replica.is_published() && replica.roster().is_admin(identity.address()) =>
-            {
-                tracing::debug!("its edit is confirmed: version {}", replica.roster().version());
-                self.report.count("fleet: an edit was confirmed");
-                self.fleet.confirmed.add(effect);
+            Errand::Owed(change) => self.publish(laptop, change, now),
+            Errand::Publish(effect, change) => match (replica.outcome(), change) {
+                (Outcome::Ordered, _) => {
+                    tracing::debug!(
+                        "its edit is confirmed: version {}",
+                        replica.roster().version()
+                    );
+                    self.report.count("fleet: an edit was confirmed");
+                    self.fleet.confirmed.add(effect);
+                }
+                (Outcome::Left, _) => {
+                    tracing::debug!("its edit is left");
+                    self.report.count("fleet: an edit was left");
+                    if effect.tickets.is_empty() {
+                        self.fleet.left.add(effect);
+                    }
+                }
+                (Outcome::Refused(Refusal::Stale), Some(change)) => {
+                    self.publish(laptop, change, now)
+                }
+                (Outcome::Refused(why), _) => tracing::debug!("its edit is refused: {why}"),
+            },
+            Errand::Join(succession) => {
+                let errand = Errand::HandOver(succession.to());
+                self.begin(laptop, errand, |replica, now| replica.hand_over(*succession, now));
             }
-            Errand::Publish(_) => {}
-            Errand::HandOver(party, to) => {
-                let roster = replica.roster();
-                let mut present = roster.present(Kind::Person).chain(roster.present(Kind::Worker));
-                if present.any(|(_, address)| address == to) {
-                    tracing::debug!("{to:?} has its place");
+            Errand::HandOver(to) => {
+                tracing::debug!("the succession to {to:?}: {:?}", replica.outcome());
+                if replica.outcome() == Outcome::Ordered {
                     self.report.count("fleet: a succession was confirmed");
-                    self.fleet.confirmed.successors.insert((party, to));
+                    self.fleet.confirmed.successors.insert((replica.membership().party, to));
                 }
             }
         }
     }
+
+    fn publish(&mut self, laptop: usize, change: Change, now: Now) {
+        if let Some(mut edit) =
+            self.fleet.laptops[laptop].replica.as_mut().and_then(|it| it.edit(now))
+            && let Ok(effect) = change(&mut edit)
+        {
+            self.begin(laptop, Errand::Publish(effect, Some(change)), |it, now| {
+                it.publish(edit, now)
+            });
+        }
+    }
 }
 
-fn save(replica: &Replica) -> (Membership, Roster, Option<Secret>) {
-    (replica.membership().clone(), replica.roster().clone(), replica.secret())
+fn save(replica: &Replica) -> (Membership, Saved, Option<Secret>) {
+    (replica.membership().clone(), replica.save(), replica.secret())
 }

@@ -13,7 +13,8 @@ Examples:
   sealrun fleet invite ada             On her machine: sealrun join INVITATION
   sealrun fleet revoke ada --wait 1m
 
-A change waits on the relay for the workers that are off, and the command names them.")]
+A change waits for the workers that are off, and the command names them. While the coordinator is off,
+it is left on the relay, and one that takes access away exits with 14.")]
 pub struct Fleet {
     /// Which fleet, if you administer several
     #[arg(long, global = true, env = "SEALRUN_FLEET", value_name = "NAME")]
@@ -36,7 +37,7 @@ pub struct Coordinator {
     /// Rebuild it there from every worker's keys, since its last host is gone for good
     #[arg(long, requires = "worker")]
     pub recover: bool,
-    /// Stop waiting for this worker's keys, which may then run again. May be repeated
+    /// Stop waiting for this worker's keys, which may then run again, or for this administrator. May be repeated
     #[arg(long, value_name = "WORKER")]
     pub without: Vec<String>,
     /// Wait this long for it to give out keys, and exit with 14 if it does not

@@ -5,7 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Claim, Holder, MAX_KEYS, Question};
-use sealrun_protocol::{Address, fleet::Kind, job_key::BadKey, limits::MAX_NAME_BYTES};
+use sealrun_protocol::{
+    Address,
+    fleet::{Edit, Kind},
+    job_key::BadKey,
+    limits::MAX_NAME_BYTES,
+};
 use serde_json::{Value, json};
 
 use super::Admin;
@@ -31,8 +36,11 @@ impl Admin<'_> {
                  the fleet, run `sealrun fleet remove {name}` first"
             );
         }
-        self.edit(|edit| held.iter().try_for_each(|(&worker, it)| edit.free(worker, it.clone())))
-            .await?;
+        let free = |edit: &mut Edit| {
+            held.iter().for_each(|(&worker, names)| edit.free(worker, names.clone()));
+            Ok(())
+        };
+        self.edit(free).await?;
         self.tell_coordinator().await?;
         // A key may have been spent since the first look.
         let after = self.holders(keys).await;

@@ -77,17 +77,21 @@ impl Admin<'_> {
         match self.coordinators_name() {
             Some(name) if name != worker => {}
             Some(_) => output::note(text::line(&format!(
-                "{worker} hosts the fleet's coordinator, so keep it running: no require_key job \
-                 starts in the fleet while it is off. `sealrun fleet coordinator WORKER` moves it"
+                "{worker} hosts the fleet's coordinator, so keep it running. While it is off, no require_key job \
+                 starts, nobody joins and changes wait, and after 72 hours no job starts. \
+                 `sealrun fleet coordinator WORKER` moves it"
             ))),
             None => output::note(
                 "no require_key job starts in the fleet until `sealrun fleet coordinator WORKER` \
-                 has named a worker that stays on",
+                 has named a worker that stays on, and after 72 hours no other job either",
             ),
         }
     }
 
     async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
+        if recover {
+            self.fleet.consult_workers().await?;
+        }
         let address = self.find(worker).await?;
         let reports = self.client.confirm_roster(&mut self.fleet, &[address], wait).await?;
         ensure!(
@@ -127,8 +131,8 @@ impl Admin<'_> {
         self.edit(|edit| workers.iter().try_for_each(|worker| edit.waive(round, worker))).await?;
         self.tell_coordinator().await?;
         output::note(text::line(&format!(
-            "going on without {}. A key that was spent there can run again elsewhere if the \
-             coordinator lacks it, until that worker has run",
+            "going on without {}. A key that was spent on such a worker, or on one that only such an \
+             administrator knows of, can run again elsewhere if the coordinator lacks it, until that worker has run",
             workers.join(", ")
         )));
         Ok(())
@@ -150,7 +154,11 @@ impl Admin<'_> {
             }
             (Some(name), Some(_), None) => ("open", format!("the fleet's coordinator is {name}")),
         };
-        let awaited = if let Some(Delay::Uploads(names)) = delay { &names[..] } else { &[] };
+        let awaited = if let Some(Delay::Uploads(names) | Delay::Administrators(names)) = delay {
+            &names[..]
+        } else {
+            &[]
+        };
         let all = json!({
             "coordinator": name,
             "state": state,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sealrun_protocol::Address;
-use sealrun_protocol::fleet::{Kind, Ticket};
+use sealrun_protocol::fleet::{Kind, Outcome, Ticket};
 use sealrun_worker::Command;
 
 use crate::commands::admin;
@@ -37,7 +37,7 @@ pub async fn enrol(
     link.ca = new_ca.clone().or(link.ca);
     let (address, worker) = (worker.address(), Arc::new(worker));
     let has_run = sealrun_worker::has_run(dir);
-    let used = sealrun_client::use_ticket(&link, &ticket, worker.clone(), !has_run).await;
+    let used = sealrun_client::use_ticket(&link, &ticket, worker, !has_run).await;
     let replica =
         used.with_context(|| format!("{} has not joined; run this again with it", dir.display()))?;
     if let Some(ca) = new_ca {
@@ -50,9 +50,9 @@ pub async fn enrol(
         let why = output::explain(&error);
         output::note(format_args!("it joins at its next start or reload, since {why}"));
     }
-    if has_run && !sealrun_worker::greet_coordinator(&link, worker, replica.roster()).await {
+    if replica.outcome() == Outcome::Left {
         output::note(
-            "the fleet's coordinator does not answer. It waits for this worker's keys once it has read the roster",
+            "it joins once the fleet's coordinator runs, unless the ticket has expired by then",
         );
     }
     Ok(address)

@@ -8,12 +8,14 @@ mod enrol;
 mod status;
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use sealrun_client::{Client, Fleet};
-use sealrun_protocol::fleet::{Action, Edit, EditError, Grant, Kind, Party, Roster, Terms, Ticket};
-use sealrun_protocol::{Address, Now};
+use sealrun_client::{Client, Fleet, FleetError};
+use sealrun_protocol::fleet::{
+    Action, Edit, EditError, Grant, Kind, Outcome, Party, Roster, Terms, Ticket,
+};
+use sealrun_protocol::{Address, Now, limits::ROSTER_LIFETIME_MS};
 use serde_json::{Value, json};
 
 use crate::output::{self, Format};
@@ -26,6 +28,9 @@ pub use enrol::enrol;
 
 /// As for a job that is not over.
 const UNCONFIRMED: u8 = 14;
+
+/// Between two looks at whether the coordinator has ordered a left edit.
+const PAUSE: Duration = Duration::from_millis(250);
 
 /// A whole ID is sent as it is, so that it can wait for a worker that is off.
 const PAUSE_ID_DIGITS: usize = 16;
@@ -66,24 +71,25 @@ impl Admin<'_> {
                 let terms = Terms { groups, expires_ms: expiry(lasts), ttl_ms: ms(ttl), replace };
                 let ticket = self.edit(|edit| edit.invite(&person, &terms)).await?;
                 terms.groups.iter().for_each(|group| self.warn_if_idle(group));
-                if self.fleet.roster().groups_of(&person).is_empty() {
+                if self.fleet.expected().groups_of(&person).is_empty() {
                     self.warn_if_idle(&person);
                 }
                 if replace {
                     self.confirm(&self.all_workers(), Patience { wait: None }).await?;
                     output::note(suspension(&person));
                 }
-                self.print_ticket(ticket, ttl, ("invitation", "join"))
+                let code = self.print_ticket(ticket, ttl, ("invitation", "join"))?;
+                Ok(if replace { self.unless_left(code) } else { code })
             }
             Command::Revoke { person, patience } => {
                 let done = format!("revoked {person}; jobs that are running carry on");
-                self.change(|edit| edit.revoke(&person), patience, &done).await
+                self.restrict(|edit| edit.revoke(&person), patience, &done).await
             }
             Command::Allow { to, workers, tasks, lasts, patience } => {
                 let grant = Grant { tasks, expires_ms: expiry(lasts), ..Grant::of_all(&to) };
                 let allow = |edit: &mut Edit| match workers.is_empty() {
-                    true => edit.allow(grant),
-                    false => workers.into_iter().try_for_each(|worker| {
+                    true => edit.allow(grant.clone()),
+                    false => workers.iter().cloned().try_for_each(|worker| {
                         edit.allow(Grant { worker: Some(worker), ..grant.clone() })
                     }),
                 };
@@ -94,14 +100,18 @@ impl Admin<'_> {
             Command::Disallow { to, worker, patience } => {
                 let done =
                     format!("took back from {to}; `sealrun fleet people` shows what is left");
-                self.change(|edit| edit.disallow(&to, worker.as_deref()), patience, &done).await
+                self.restrict(|edit| edit.disallow(&to, worker.as_deref()), patience, &done).await
             }
             Command::Group { group, add, remove, patience } => {
                 let change = |edit: &mut Edit| {
                     add.iter().try_for_each(|person| edit.add_to_group(&group, person))?;
                     remove.iter().try_for_each(|person| edit.remove_from_group(&group, person))
                 };
-                self.change(change, patience, &format!("changed the group {group}")).await
+                let done = format!("changed the group {group}");
+                match remove.is_empty() {
+                    true => self.change(change, patience, &done).await,
+                    false => self.restrict(change, patience, &done).await,
+                }
             }
             Command::Admin { person, remove: false, patience } => {
                 let done = format!("{person} is an administrator");
@@ -109,7 +119,7 @@ impl Admin<'_> {
             }
             Command::Admin { person, remove: true, patience } => {
                 let done = format!("{person} is not an administrator");
-                self.change(|edit| edit.dismiss(&person), patience, &done).await
+                self.restrict(|edit| edit.dismiss(&person), patience, &done).await
             }
             Command::Remove { worker, patience } => {
                 self.edit(|edit| edit.remove_worker(&worker)).await?;
@@ -117,7 +127,10 @@ impl Admin<'_> {
                 let named =
                     self.fleet.roster().parties(Kind::Worker).filter(|it| it.1.name == worker);
                 let named = named.filter_map(|(_, it)| Some((it.name.clone(), it.address()?)));
-                self.report(&Vec::from_iter(named), patience, &format!("removed {worker}")).await
+                let code = self
+                    .report(&Vec::from_iter(named), patience, &format!("removed {worker}"))
+                    .await?;
+                Ok(self.unless_left(code))
             }
             Command::Status { worker, patience } => self.status(worker, patience).await,
             Command::Coordinator(args) => self.coordinator(args).await,
@@ -153,13 +166,17 @@ impl Admin<'_> {
     }
 
     /// Makes an edit, and says what it did to others if it ended somebody's office.
-    async fn edit<T>(
-        &mut self,
-        change: impl FnOnce(&mut Edit) -> Result<T, EditError>,
-    ) -> Result<T> {
+    async fn edit<T>(&mut self, change: impl Fn(&mut Edit) -> Result<T, EditError>) -> Result<T> {
         let noting = |edit: &mut Edit| Ok((edit.roster().clone(), change(edit)?));
         let (before, value) = self.fleet.edit(noting).await?;
-        let after = self.fleet.roster();
+        if self.fleet.outcome() == Outcome::Left {
+            output::note(text::line(&format!(
+                "{}, so the change is left on the relay, which could withhold it. Workers obey a revocation or an \
+                 order once they read it. Any other change needs the coordinator within 7 days",
+                self.silence()
+            )));
+        }
+        let after = &self.fleet.expected();
         if before.admins().any(|admin| !admin.removed && !after.is_admin(admin.address)) {
             let parties = after.parties(Kind::Person).chain(after.parties(Kind::Worker));
             let ended = parties.filter(|(id, party)| {
@@ -182,7 +199,7 @@ impl Admin<'_> {
 
     async fn change(
         &mut self,
-        change: impl FnOnce(&mut Edit) -> Result<(), EditError>,
+        change: impl Fn(&mut Edit) -> Result<(), EditError>,
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
@@ -199,6 +216,58 @@ impl Admin<'_> {
         Ok(code)
     }
 
+    /// A change that takes access away.
+    async fn restrict(
+        &mut self,
+        change: impl Fn(&mut Edit) -> Result<(), EditError>,
+        patience: Patience,
+        done: &str,
+    ) -> Result<ExitCode> {
+        let code = self.change(change, patience, done).await?;
+        let confirmed = self.fleet.confirmed();
+        if let Some(time) = self.binds_by()
+            && self.fleet.workers().any(|it| !confirmed.contains(&it.1))
+        {
+            output::note(format_args!(
+                "whatever the relay does, a worker that lacks this starts no job after {time}"
+            ));
+        }
+        Ok(self.unless_left(code))
+    }
+
+    /// When every worker will have the last change, or have stopped.
+    fn binds_by(&self) -> Option<String> {
+        let has_coordinator = self.fleet.roster().coordinators_address().is_some();
+        (has_coordinator && self.fleet.outcome() == Outcome::Ordered)
+            .then(|| text::time(Now::system().wall_ms + ROSTER_LIFETIME_MS))
+    }
+
+    /// The relay can withhold a left change for good.
+    fn unless_left(&self, code: ExitCode) -> ExitCode {
+        if self.fleet.outcome() == Outcome::Left { UNCONFIRMED.into() } else { code }
+    }
+
+    /// Waits for the coordinator to order a left change, and returns the patience that remains.
+    async fn await_order(&mut self, Patience { wait }: Patience) -> Result<Patience> {
+        let began = Instant::now();
+        let rest = || wait.map(|it| it.saturating_sub(began.elapsed()));
+        while self.fleet.outcome() == Outcome::Left
+            && let Some(rest) = rest().filter(|it| !it.is_zero())
+        {
+            tokio::time::sleep(PAUSE).await;
+            if let Err(error) = self.fleet.read(rest).await {
+                tracing::debug!("{error}");
+            }
+        }
+        match self.fleet.outcome() {
+            Outcome::Refused(why) => {
+                Err(sealrun_client::Error::from(FleetError::Refused(self.fleet.name().into(), why))
+                    .into())
+            }
+            Outcome::Ordered | Outcome::Left => Ok(Patience { wait: rest() }),
+        }
+    }
+
     async fn order(
         &mut self,
         worker: (String, Address),
@@ -206,7 +275,11 @@ impl Admin<'_> {
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        self.edit(|edit| edit.order(worker.1, action)).await?;
+        let order = |edit: &mut Edit| {
+            edit.order(worker.1, action.clone());
+            Ok(())
+        };
+        self.edit(order).await?;
         self.report(&[worker], patience, done).await
     }
 
@@ -216,13 +289,27 @@ impl Admin<'_> {
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        output::note(text::line(done));
-        let (_, unconfirmed) = self.confirm(workers, patience).await?;
+        let mut rest = patience;
+        if self.fleet.outcome() == Outcome::Left && patience.wait.is_some() {
+            // They obey a revocation or an order without the coordinator.
+            let addresses = Vec::from_iter(workers.iter().map(|worker| worker.1));
+            self.client.confirm_roster(&mut self.fleet, &addresses, None).await?;
+            if !self.fleet.confirmed().is_superset(&addresses.into_iter().collect()) {
+                rest = self.await_order(patience).await?;
+            }
+        }
+        let is_left = self.fleet.outcome() == Outcome::Left;
+        if !is_left {
+            output::note(text::line(done));
+        }
+        let (_, unconfirmed) = self.confirm(workers, rest).await?;
         if self.format == Format::Json {
             let version = self.fleet.roster().version();
             let unused = Vec::from_iter(self.unused_tickets().iter().map(|worker| &worker.name));
             output::json(&json!({
                 "roster_version": version,
+                "left": is_left,
+                "binds_by": self.binds_by(),
                 "unconfirmed": unconfirmed,
                 "unused_tickets": unused,
                 "withdrawn": self.withdrawn,
@@ -244,7 +331,7 @@ impl Admin<'_> {
         let unconfirmed = Vec::from_iter(lagging.map(|worker| worker.0.clone()));
         if !unconfirmed.is_empty() {
             output::note(text::line(&format!(
-                "yet to confirm: {}. The roster waits on the relay for them; see `sealrun fleet status`",
+                "yet to confirm: {}. Each reads the roster when it is next running; see `sealrun fleet status`",
                 unconfirmed.join(", ")
             )));
         }
@@ -317,7 +404,7 @@ impl Admin<'_> {
 
     /// A mistyped name makes a group that gives nobody anything.
     fn warn_if_idle(&self, name: &str) {
-        let roster = self.fleet.roster();
+        let roster = self.fleet.expected();
         if !roster.grants().any(|grant| grant.to == name) {
             output::note(format_args!(
                 "{name} may run nothing yet; see `sealrun fleet allow {name}`"

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use sealrun_protocol::Now;
-use sealrun_protocol::fleet::{Grant, Kind, Party, Roster};
+use sealrun_protocol::fleet::{Access, Grant, Kind, Party, Roster};
 use serde_json::{Value, json};
 
 use super::{Admin, args::Patience, exit_code, warn_if_sole_admin};
@@ -34,6 +34,7 @@ impl Admin<'_> {
             row
         };
         let rows = Vec::from_iter(workers.iter().zip(statuses).map(row));
+        self.note_left_edits();
         let keys_not_uploaded = self.keys_not_uploaded(&workers).await;
         let roster = self.fleet.roster();
         warn_if_sole_admin(roster);
@@ -42,6 +43,7 @@ impl Admin<'_> {
         let all = json!({
             "fleet": self.fleet.name(),
             "roster_version": roster.version(),
+            "left_edits": self.fleet.left_edits(),
             "coordinator": self.coordinators_name(),
             "workers": rows,
             "unconfirmed": unconfirmed,
@@ -57,20 +59,29 @@ impl Admin<'_> {
 
     pub async fn people(&mut self) -> Result<ExitCode> {
         self.fleet.repair().await?;
+        self.note_left_edits();
         let roster = self.fleet.roster();
+        let (access, admins) = (
+            Access::of(roster),
+            Vec::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address)),
+        );
         let live = roster.parties(Kind::Person).map(|(_, it)| it).filter(|it| it.is_live());
         let mut people = Vec::from_iter(live.map(|person| {
-            let admin = person.address().is_some_and(|address| roster.is_admin(address));
-            let (groups, address) = (roster.groups_of(&person.name), person.address());
+            let admin = person.address().is_some_and(|address| admins.contains(&address));
+            let (groups, address) =
+                (Vec::from_iter(access.groups_of(&person.name)), person.address());
             let state = if admin { "administrator" } else { state(person) };
             json!({ "name": person.name, "state": state, "groups": groups, "address": address })
         }));
         people.sort_by_key(|person| person["name"].to_string());
         // Whoever holds an administrator's key can appoint one that is nobody's.
-        let admins = roster.admins().filter(|admin| !admin.removed).map(|admin| admin.address);
-        let unnamed = admins.filter(|&key| roster.present(Kind::Person).all(|it| it.1 != key));
+        let unnamed = admins
+            .iter()
+            .copied()
+            .filter(|&key| roster.present(Kind::Person).all(|it| it.1 != key));
         people.extend(unnamed.map(|key| json!({ "state": "administrator", "address": key })));
-        let mut grants = Vec::from_iter(roster.grants().filter(|it| !roster.is_revoked(&it.to)));
+        let revoked = roster.revoked_names();
+        let mut grants = Vec::from_iter(roster.grants().filter(|it| !revoked.contains(&*it.to)));
         grants.sort_by_key(|grant| (&grant.to, &grant.worker));
         let grant = |Grant { to, worker, tasks, expires_ms, .. }: &Grant| {
             let expires = expires_ms.map(text::time);
@@ -81,6 +92,14 @@ impl Admin<'_> {
         crate::output::note("a grant with no worker or no tasks listed is for all of them");
         self.format.print(&all, || text::outline(&all))?;
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn note_left_edits(&self) {
+        if let count @ 1.. = self.fleet.left_edits() {
+            crate::output::note(format_args!(
+                "changes that wait for the fleet's coordinator, and are not shown: {count}"
+            ));
+        }
     }
 }
 

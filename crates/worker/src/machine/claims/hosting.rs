@@ -8,7 +8,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address,
-    coordinator::{Answer, Call, Delay},
+    coordinator::{Answer, Call, Delay, Question},
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
@@ -18,9 +18,13 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn answer_as_coordinator(
         &mut self,
         caller: Caller,
-        call: &Call,
+        call: Call,
     ) -> Result {
-        if let Some(answer) = self.coordinate(caller.user, call)? {
+        let answer = match call.question {
+            Question::Log(offer) => self.answer_about_log(caller.user, offer)?.map(Answer::Log),
+            _ => self.coordinate(caller.user, &call)?,
+        };
+        if let Some(answer) = answer {
             let message = WorkerMessage::Coordinator(call.number, answer.into());
             self.after_commit(Step::Reply(caller.session, message));
         }

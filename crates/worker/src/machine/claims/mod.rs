@@ -62,6 +62,11 @@ impl Claims {
         }
     }
 
+    /// The name of the coordinator's host.
+    pub fn host(&self) -> Option<&str> {
+        Some(&self.view.as_ref()?.host.name)
+    }
+
     pub fn ask_soon(&mut self) {
         self.claimant.ask_soon();
     }

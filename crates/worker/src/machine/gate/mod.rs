@@ -188,7 +188,8 @@ impl<D: Disk> Gate<'_, D> {
     }
 
     fn of_roster(&self) -> Option<Obstacle> {
-        self.worker.is_roster_stale().then_some(Obstacle::Roster)
+        let lease = || self.worker.awaited_coordinator().map(Obstacle::Lease);
+        self.worker.is_roster_stale().then_some(Obstacle::Roster).or_else(lease)
     }
 
     fn of_left_cancels(&self, entry: u64) -> Option<Obstacle> {

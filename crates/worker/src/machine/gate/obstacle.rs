@@ -27,6 +27,10 @@ pub enum Obstacle {
     Clocks,
     #[error("the fleet's roster, from most of the relay's mirrors")]
     Roster,
+    #[error(
+        "{0}. No job starts unless a coordinator has confirmed the roster in the last 72 hours"
+    )]
+    Lease(claimant::Wait),
     /// The fleet gives this worker no key at present.
     #[error("{0}")]
     Coordinator(claimant::Wait),

@@ -80,7 +80,7 @@ fn a_local_revocation_holds_against_an_invitation_that_came_before_it() {
     let ticket = admin.edit(&mut bench, |edit| edit.invite("bob", &terms(true)).unwrap());
     admin.tell(&mut bench);
     say(&mut bench, |_| Command::Revoke { name: "bob".into() });
-    admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
+    admin.accept(&mut bench, &ticket, OTHER);
     assert_eq!(bench.card(OTHER).grant, None);
 }
 
@@ -97,7 +97,7 @@ fn only_an_invitation_that_follows_a_local_users_revocation_undoes_it() {
             ticket = invite(&mut bench);
         }
         bench.restart();
-        admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
+        admin.accept(&mut bench, &ticket, OTHER);
         assert_eq!(bench.card(OTHER).grant.is_some(), is_later, "{name}");
     }
 }
@@ -183,6 +183,6 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
     admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
     admin.replica.read(bench.now);
     admin.answer(&mut bench);
-    admin.hand_over(&mut bench, &Identity::from_seed(ticket.seed), OTHER);
+    admin.accept(&mut bench, &ticket, OTHER);
     assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
 }

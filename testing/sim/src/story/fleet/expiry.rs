@@ -81,7 +81,7 @@ impl FleetStory {
         let expires_ms = Some(now_ms + time.as_millis() as u64);
         let tasks = tasks.iter().map(|&task| task.into()).collect();
         let grant = Grant { tasks, expires_ms, ..Grant::of_all(GROUP) };
-        self.edit(ADA, |edit| edit.allow(grant).map(|()| Confirmed::default()))
+        self.edit(ADA, move |edit| edit.allow(grant.clone()).map(|()| Confirmed::default()))
     }
 
     /// Returns the guest's grant, once the worker has read the roster and committed what it says.

@@ -106,12 +106,12 @@ impl FleetStory {
         let (worker, guest) = (world.worker.clone(), world.clients[GUEST].user.clone());
         let bob = world.fleet.laptops[BOB].identity.clone();
         self.join(SHARED, WORKER, worker)?;
-        self.join(SHARED, "guest", guest)?;
-        self.join(BOB, "bob", bob)?;
-        self.edit(ADA, |edit| edit.appoint("bob").map(|()| Confirmed::default()))?;
         let membership = self.ticket(WORKER).membership;
         self.story.world.add_setting(0, &format!("fleet = '{membership}'"));
-        Ok(())
+        self.story.world.run_for(Duration::from_secs(2))?;
+        self.join(SHARED, "guest", guest)?;
+        self.join(BOB, "bob", bob)?;
+        self.edit(ADA, |edit| edit.appoint("bob").map(|()| Confirmed::default()))
     }
 
     fn storm(&mut self) -> Result<(), Violation> {
@@ -158,6 +158,11 @@ impl FleetStory {
             self.story.wait_for(Story::lacks_copies)?;
         }
         self.story.calm()?;
+        // The coordinator has read the mirrors since, so these count as any other.
+        let fleet = &mut self.story.world.fleet;
+        fleet.confirmed.add(std::mem::take(&mut fleet.left));
+        self.read_afresh();
+        self.wait_for_laptops()?;
         self.check_guest()
     }
 
@@ -194,14 +199,14 @@ impl FleetStory {
 
     fn read_afresh(&mut self) {
         let ticket = self.ticket(WORKER);
-        self.story.world.paste(READER, &ticket);
+        self.story.world.paste(READER, &ticket, self.story.world.worker.clone());
         self.story.world.read_roster(READER);
     }
 
     fn edit(
         &mut self,
         laptop: usize,
-        change: impl FnOnce(&mut Edit) -> Result<Confirmed, EditError> + 'static,
+        change: impl Fn(&mut Edit) -> Result<Confirmed, EditError> + 'static,
     ) -> Result<(), Violation> {
         self.story.world.edit_roster(laptop, change);
         self.wait_for_laptops()
@@ -210,7 +215,7 @@ impl FleetStory {
     fn join(&mut self, laptop: usize, name: &str, to: Arc<Identity>) -> Result<(), Violation> {
         let ticket = self.ticket(name);
         let succession = Succession::new(&Identity::from_seed(ticket.seed), &to);
-        self.story.world.hand_over(laptop, &ticket, succession);
+        self.story.world.hand_over(laptop, &ticket, succession, to);
         self.wait_for_laptops()
     }
 

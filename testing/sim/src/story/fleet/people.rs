@@ -9,7 +9,10 @@ use sealrun_protocol::{
     Identity, Secret,
     fleet::{Edit, EditError, FactId, Kind, Put, Succession, Terms},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 #[derive(Default)]
 pub struct People {
@@ -36,7 +39,11 @@ impl FleetStory {
             (3, Some(name)) => world.edit_roster(admin, move |edit| {
                 let terms = Terms { groups: Vec::new(), replace: true, ..terms() };
                 let (ended, ticket) = (entries(edit, &name).collect(), edit.invite(&name, &terms)?);
-                Ok(Confirmed { ended, tickets: [(name, ticket)].into(), ..Confirmed::default() })
+                Ok(Confirmed {
+                    ended,
+                    tickets: [(name.clone(), ticket)].into(),
+                    ..Confirmed::default()
+                })
             }),
             (4..=7, Some(name)) => self.take_next_key(&name),
             _ => self.invite(admin),
@@ -90,10 +97,14 @@ impl FleetStory {
             let is_unused = !self.people.keys.contains_key(&ticket.membership.party);
             ticket.issuer == ada && is_unused && world.fleet.confirmed.limited.contains(*name)
         });
-        let ended = spare.map(|(_, ticket)| ticket.membership.party).collect();
+        let ended: BTreeSet<_> = spare.map(|(_, ticket)| ticket.membership.party).collect();
         self.edit(BOB, move |edit| {
             edit.revoke("ada")?;
-            Ok(Confirmed { ended, removed_admins: [ada].into(), ..Confirmed::default() })
+            Ok(Confirmed {
+                ended: ended.clone(),
+                removed_admins: [ada].into(),
+                ..Confirmed::default()
+            })
         })?;
         let world = &mut self.story.world;
         world.edit_blindly(ADA, |edit| drop(edit.revoke("bob")));
@@ -134,7 +145,7 @@ impl FleetStory {
         let name = format!("p{}", self.people.invited);
         self.story.world.edit_roster(admin, move |edit| {
             let tickets = [(name.clone(), edit.invite(&name, &terms())?)].into();
-            Ok(Confirmed { tickets, limited: [name].into(), ..Confirmed::default() })
+            Ok(Confirmed { tickets, limited: [name.clone()].into(), ..Confirmed::default() })
         });
     }
 
@@ -152,7 +163,11 @@ impl FleetStory {
             (true, false) => (first, second),
             (true, true) => (first, Identity::from_seed(thief)),
         };
-        world.hand_over(SHARED, &ticket, Succession::new(&from, &to));
+        let (succession, is_ticket) = (
+            Succession::new(&from, &to),
+            from.address() == Identity::from_seed(ticket.seed).address(),
+        );
+        world.hand_over(SHARED, &ticket, succession, if is_ticket { to } else { from }.into());
     }
 }
 

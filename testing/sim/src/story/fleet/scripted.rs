@@ -75,7 +75,7 @@ impl FleetStory {
         let now_ms = self.story.world.clock(Who::Laptop(ADA)).wall_ms;
         let expires_ms = time.map(|time| now_ms + time.as_millis() as u64);
         let grant = Grant { tasks: vec!["quick".into()], expires_ms, ..Grant::of_all(GROUP) };
-        self.edit(ADA, |edit| edit.allow(grant).map(|()| Confirmed::default()))
+        self.edit(ADA, move |edit| edit.allow(grant.clone()).map(|()| Confirmed::default()))
     }
 
     /// A worker reads the roster as it starts.

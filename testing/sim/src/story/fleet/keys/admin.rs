@@ -36,9 +36,13 @@ impl Lab {
         let is_new = self.orders.values().all(|order| order.worker != at);
         let succession = if is_new { Succession::to_new_worker } else { Succession::new };
         let (ticket, world) = (self.fleet.ticket(&name(named)), self.world());
-        let succession =
-            succession(&Identity::from_seed(ticket.seed), &world.lab.instruments[at].identity);
-        world.hand_over(SHARED, &ticket, succession);
+        let worker = world.lab.instruments[at].identity.clone();
+        world.hand_over(
+            SHARED,
+            &ticket,
+            succession(&Identity::from_seed(ticket.seed), &worker),
+            worker,
+        );
         self.fleet.wait_for_laptops()?;
         let settings = format!("fleet = '{}'{SETTINGS}", ticket.membership);
         let config = Config::parse(&settings).expect("valid");
@@ -79,8 +83,10 @@ impl Lab {
             _ => None,
         };
         let Holder { worker, name, .. } = self.ask(&question, holder)?;
-        self.fleet
-            .edit(ADA, move |it| it.free(worker, vec![name]).map(|()| Confirmed::default()))?;
+        self.fleet.edit(ADA, move |it| {
+            it.free(worker, vec![name]);
+            Ok(Confirmed::default())
+        })?;
         self.announce_to(self.host());
         self.ask(&question, |answer| holder(answer).filter(|it| it.is_freed).map(|it| it.claim))
     }
@@ -104,8 +110,11 @@ impl Lab {
     }
 
     pub fn announce_to(&mut self, at: usize) {
-        let news = [ADA, BOB].map(|admin| ClientMessage::Fleet(0, self.roster(admin).marks()));
-        self.world().tell_instrument(at, news.into());
+        let world = self.world();
+        let replicas =
+            [ADA, BOB].into_iter().filter_map(|admin| world.fleet.laptops[admin].replica());
+        let news = replicas.map(|it| ClientMessage::Fleet(0, it.mark())).collect();
+        world.tell_instrument(at, news);
     }
 
     /// Repeats Ada's question until the answer is of use.
