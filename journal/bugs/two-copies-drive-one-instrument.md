@@ -23,6 +23,10 @@ is the usual copy, since a journal is quiet during a long run. But its folder di
 of birth and the machine's ID in the file `starts`, and a lost job that began under other ones pauses its task too. With no such note,
 as for a job of 0.4.0, only missed entries count.
 
+**A wrong exception.** The pause was skipped if any shim of the job's supervisor was found on this machine without its worker. But a
+machine that was cloned with its memory has those shims too, while their twins run the job. For two copies on one machine the pause
+also hung on a race with the original's exit: the outside check's scene `clone` failed in 11 of 48 runs on a busy machine.
+
 **The limit.** A clone of the whole disk that is made during the run, keeps the machine's ID and misses no entry has the same files as a
 worker after a power cut. To pause there would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.
 

@@ -121,10 +121,13 @@ impl<D: Disk> Worker<D> {
         if let Some(start) = Unspent::handed_back(finished) {
             self.requeue(start)?;
         } else if finished.end == End::Lost {
-            if otherwise.started.is_none() && !finished.remarks.is_gone {
+            if otherwise.started.is_none() {
                 // It may be running under the copy that this one has just fenced.
-                self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
-                // That copy may be cut off, and so never learn of its fence.
+                if !finished.remarks.is_gone {
+                    self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
+                }
+                // That copy may be cut off, and so never learn of its fence. Shims that are found
+                // here prove nothing, since a machine that was cloned with its memory has them too.
                 if self.supervision.foreign.contains(&job) {
                     self.pause_if_sole(job)?;
                 }

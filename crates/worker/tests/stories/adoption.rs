@@ -98,6 +98,21 @@ fn the_slot_of_a_job_that_is_known_to_be_gone_does_not_rest() {
 }
 
 #[test]
+fn a_clone_that_finds_the_shims_still_leaves_the_instrument_to_their_twin() {
+    let mut bench = supervised();
+    let snapshot = bench.disk.copy();
+    let [job, next] = [(); 2].map(|()| bench.start(OWNER, "single"));
+    bench.disk = snapshot;
+    restart(&mut bench);
+    bench.running.clear();
+    let mut lost = Finished::unstarted(job, End::Lost);
+    lost.remarks.is_gone = true;
+    bench.worker.handle_finished(lost, bench.now).unwrap();
+    bench.pass(Duration::from_secs(60));
+    assert_eq!(bench.runs(next), 0);
+}
+
+#[test]
 fn nothing_is_handed_back_to_a_restored_machine_or_a_new_epoch() {
     let mut bench = supervised();
     let snapshot = bench.disk.copy();
