@@ -97,22 +97,22 @@ impl Fleet {
     }
 
     /// Uses an invitation, and names the fleet's workers. Makes a home if there is none.
-    pub async fn join(dir: &Path, invitation: &Ticket) -> Result<(Outcome, Vec<Worker>)> {
+    pub async fn join(dir: &Path, invitation: &Ticket) -> Result<(Self, Vec<Worker>)> {
         let home = setup::invited_home(dir, &invitation.relays, invitation.token.clone()).await?;
         let replica = use_ticket(home.relays(), invitation, home.identity(), false).await?;
         let home = setup::add_token(&home, invitation.token.as_deref())?;
         let mut fleet = Self::new(&home, replica);
         fleet.save(true)?;
         let client = Client::open_with(home, Options::default()).await?;
-        let outcome = fleet.outcome();
-        match outcome {
+        match fleet.outcome() {
             Outcome::Ordered => drop(client.greet_fleet(&fleet).await?),
             _ => client.name_workers(&fleet).await?,
         }
         let workers = client.workers();
         client.close().await?;
         let is_member = |it: &Worker| fleet.workers().any(|(_, address)| address == it.address);
-        Ok((outcome, workers.into_iter().filter(is_member).collect()))
+        let workers = workers.into_iter().filter(is_member).collect();
+Ok((fleet, workers))
     }
 
     pub fn all(home: &Home) -> Result<Vec<Self>> {
@@ -215,25 +215,31 @@ impl Fleet {
         }
     }
 
-    /// Gets from these workers what only a coordinator that is gone could otherwise tell.
-    pub async fn consult_workers(&mut self) -> Result<()> {
-        self.replica.consult_workers(Now::system());
-        self.finish_read(PATIENCE).await
-    }
-
     pub(crate) fn mark(&self) -> Mark {
         self.replica.mark()
     }
 
-    /// Whether the coordinator waits for an edit by this identity.
+    /// Whether the fleet waits for an edit or a bulletin by this identity.
     pub(crate) fn owes_edit(&mut self) -> bool {
-        self.replica.owed_edit(Now::system()).is_some()
+        self.replica.owed_edit(Now::system()).is_some() || self.replica.is_orderer() && !self.replica.is_stored(Now::system())
     }
 
     pub async fn read(&mut self, patience: Duration) -> Result<()> {
         self.replica.read(Now::system());
-        self.finish_read(patience).await
+        self.settle(patience).await.map_err(FleetError::Unread)?;
+        // A worker seals its backup to an administrator, whose keys it finds in the directory.
+        if let Some(link) = self.link.as_ref().filter(|_| self.is_admin()) {
+            link.send(LinkCommand::Publish(self.home.identity().public().clone()));
+        }
+        if let count @ 1.. = self.replica.take_dropped() {
+            tracing::warn!(
+                "{count} of the changes that you left for the fleet's coordinator were dropped, since \
+                 others came first. See `sealrun fleet people`, and repeat them"
+            );
+        }
+        if self.saved == Some(self.replica.revision()) { Ok(()) } else { self.save(false) }
     }
+
 
     /// A no takes back an earlier yes, since the worker may have left the fleet or lost its journal.
     pub(crate) fn note_answers(
@@ -308,21 +314,6 @@ impl Fleet {
         } else {
             Ok(())
         }
-    }
-
-    async fn finish_read(&mut self, patience: Duration) -> Result<()> {
-        self.settle(patience).await.map_err(FleetError::Unread)?;
-        // A worker seals its backup to an administrator, whose keys it finds in the directory.
-        if let Some(link) = self.link.as_ref().filter(|_| self.is_admin()) {
-            link.send(LinkCommand::Publish(self.home.identity().public().clone()));
-        }
-        if let count @ 1.. = self.replica.take_dropped() {
-            tracing::warn!(
-                "{count} of the changes that you left for the fleet's coordinator were dropped, since \
-                 others came first. See `sealrun fleet people`, and repeat them"
-            );
-        }
-        if self.saved == Some(self.replica.revision()) { Ok(()) } else { self.save(false) }
     }
 
     async fn publish_what_is_owed(&mut self) -> Result<()> {

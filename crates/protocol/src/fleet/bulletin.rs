@@ -4,7 +4,7 @@
 //! end of the log and the edits that wait for the coordinator.
 
 use super::{
-    Access, Admin, Change, Entry, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster, admin,
+    Access, Admin, Change, Entry, Fact, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster, admin,
     appointment::Rank, entry::Signed, history::History,
 };
 use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
@@ -72,7 +72,7 @@ pub(super) struct News {
 
 impl Bulletin {
     pub(super) fn new(
-        history: &History,
+        (history, users): (&History, &BTreeMap<FactId, Address>),
         replaces: Vec<Hash>,
         (signer, secret): (&Identity, Secret),
         (time_ms, rng): (u64, &mut Rng),
@@ -89,7 +89,10 @@ impl Bulletin {
         let revoked = state.revoked.iter().rev().take(MAX_REVOKED).rev();
         let ordered =
             |version| if version > history.state().roster.version() { u64::MAX } else { version };
-        let revoked = revoked.map(|&(key, version)| (start_of(key), ordered(version))).collect();
+        let revoked = revoked.map(|&(key, version)| (key, ordered(version)));
+        let unheard = users.iter().filter(|it| roster.get(*it.0).is_some_and(Fact::is_ended));
+        let revoked = revoked.chain(unheard.map(|(_, &key)| (key, u64::MAX)));
+        let revoked = revoked.map(|(key, version)| (start_of(key), version)).collect();
         let mut contents = Contents {
             fleet: state.fleet,
             version: roster.version(),

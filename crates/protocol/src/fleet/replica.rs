@@ -4,13 +4,14 @@
 //! with the coordinator's. One that changes something then tells the mirrors.
 
 use super::{
-    Admin, Bulletin, Change, Edit, Entry, Fact, Head, Kind, Mark, Membership, Offer, Page, Party,
+    Admin, Bulletin, Change, Edit, Entry, Fact, FactId, Head, Kind, Mark, Membership, Offer, Page, Party,
     Put, Query, Refusal, Registers, Roster, Saved, Succession, Value, admin,
     board::Board,
     bulletin::{MAX_LEFT_BYTES, News, reader_key},
     entry::{Delta, fitting},
     history::History,
     peer::{Heard, MAX_CHANGES, PAGE_BYTES, Patience, Peer},
+    state::State,
     upgrade,
 };
 use crate::{
@@ -42,6 +43,8 @@ pub struct Replica {
     history: History,
     /// Known to administrators.
     secret: Option<Secret>,
+    /// Who has used which ticket, by the mirrors' word alone.
+    users: BTreeMap<FactId, Address>,
     board: Board,
     peer: Option<Peer>,
     errand: Errand,
@@ -69,8 +72,9 @@ struct Errand {
     refusal: Option<Refusal>,
     /// What the mirrors have yet to be told.
     post: Option<Post>,
-    /// The further workers to ask, if that is wanted.
-    newcomers: Option<Vec<Address>>,
+    is_read: bool,
+    /// The coordinator is silent, so an administrator asks the mirrors who has joined of late.
+    wants_uses: bool,
     asked: BTreeSet<Address>,
     /// The tickets that the mirrors have been asked about.
     tickets: BTreeSet<Address>,
@@ -98,10 +102,10 @@ impl Replica {
         mut rng: Rng,
     ) -> Self {
         let board = Board::new(membership.fleet, rng.fork());
-        let (secret, peer, errand, heard, ahead_ms, commands) = Default::default();
+        let (secret, users, peer, errand, heard, ahead_ms, commands) = Default::default();
         let history = History::new(membership, saved);
         let mut replica =
-            Self { identity, history, secret, board, peer, errand, heard, ahead_ms, commands, rng };
+            Self { identity, history, secret, users, board, peer, errand, heard, ahead_ms, commands, rng };
         replica.settle();
         replica
     }
@@ -240,12 +244,10 @@ impl Replica {
 
     /// A read in progress starts again, since what it has so far may be older than the caller's news.
     pub fn read(&mut self, now: Now) {
-        self.begin_read(false, now);
-    }
-
-    /// A read that also asks each worker whose use of a ticket only the mirrors show.
-    pub fn consult_workers(&mut self, now: Now) {
-        self.begin_read(true, now);
+        let Errand { own, refusal, .. } = mem::take(&mut self.errand);
+        self.errand = Errand { is_open: true, is_read: true, own, refusal, ..Errand::default() };
+        self.ask_mirrors(now.tick);
+        self.handle_timeout(now);
     }
 
     /// `None` unless this identity is an administrator. Read first.
@@ -378,14 +380,6 @@ impl Replica {
         self.peer.iter().filter_map(Peer::poll_timeout).chain(self.board.poll_timeout()).min()
     }
 
-    fn begin_read(&mut self, consults: bool, now: Now) {
-        let Errand { own, refusal, .. } = mem::take(&mut self.errand);
-        let newcomers = consults.then(Vec::new);
-        self.errand = Errand { is_open: true, own, refusal, newcomers, ..Errand::default() };
-        self.ask_mirrors(now.tick);
-        self.handle_timeout(now);
-    }
-
     fn begin(&mut self, own: Option<Change>, post: Option<Post>, now: Now) {
         own.iter().for_each(|change| self.history.leave(change.clone()));
         self.errand = Errand { is_open: true, own, post, ..Errand::default() };
@@ -400,6 +394,8 @@ impl Replica {
             let keys = if let Put::Succession(it) = &put { vec![it.from()] } else { Vec::new() };
             let at = now.tick + self.next_pause();
             self.board.ask(Some(put), keys, at);
+        } else if self.errand.is_read && self.secret.is_some() && !self.is_current() && !mem::replace(&mut self.errand.wants_uses, true) {
+            self.ask_mirrors(now.tick);
         } else if self.errand.is_unsure && !self.is_current() {
             let at = now.tick + self.next_pause();
             self.ask_mirrors(at);
@@ -447,9 +443,11 @@ impl Replica {
             .filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
         let hints =
             later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
+        let is_newcomer = |id| state.roster.party(id).is_some_and(|it| it.kind == Kind::Worker && it.address().is_none());
+        let newcomers = self.users.iter().filter(|it| is_newcomer(*it.0)).map(|it| *it.1);
         let is_new =
             |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
-        hints.chain(self.errand.newcomers.iter().flatten().copied()).chain(state.host).find(is_new)
+        hints.chain(newcomers).chain(state.host).find(is_new)
     }
 
     fn ask_worker(&mut self, address: Address, now: Now) {
@@ -504,7 +502,7 @@ impl Replica {
                 let forebears = self.bulletins().flat_map(|(_, contents)| contents.replaces);
                 replaces.extend(forebears.take(MAX_FOREBEARS));
                 let (keys, context) = ((&**signer, self.secret?), (now.wall_ms, &mut self.rng));
-                Some(Put::Bulletin(Bulletin::new(&self.history, replaces, keys, context)))
+                Some(Put::Bulletin(Bulletin::new((&self.history, &self.users), replaces, keys, context)))
             }
         }
     }
@@ -528,12 +526,17 @@ impl Replica {
             return upgrade::open_keys(self.roster());
         }
         let (state, wants_all) =
-            (self.history.expected(0), self.is_orderer() || self.errand.newcomers.is_some());
-        let unused = state.roster.unused_tickets();
+            (self.history.expected(0), self.is_orderer() || self.errand.wants_uses);
+        let unused = self.unused_tickets(&state).into_iter();
         let mut wanted =
             Vec::from_iter(unused.filter(|it| wants_all || state.is_first_ticket(it.0)));
         wanted.sort_by_key(|(_, party)| party.expires_ms);
         wanted.iter().rev().take(MAX_TICKETS).filter_map(|(_, party)| party.open_key()).collect()
+    }
+
+    /// Those that a left edit makes or withdraws too.
+    fn unused_tickets<'a>(&'a self, expected: &'a State) -> BTreeMap<FactId, &'a Party> {
+        expected.roster.unused_tickets().chain(self.history.state().roster.unused_tickets()).collect()
     }
 
     fn handle_answers(&mut self, query: Query, answers: &[Registers], now: Now) {
@@ -612,10 +615,7 @@ impl Replica {
 
     fn read_uses(&mut self, answers: &[Registers]) {
         let state = self.history.expected(0);
-        let tickets = state
-            .roster
-            .unused_tickets()
-            .filter_map(|(id, it)| Some((it.open_key()?, (id, it.kind))));
+        let tickets = self.unused_tickets(&state).into_iter().filter_map(|(id, it)| Some((it.open_key()?, id)));
         let tickets = BTreeMap::from_iter(tickets);
         let mut uses = Vec::from_iter(
             answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession),
@@ -624,9 +624,8 @@ impl Replica {
         let all = uses.clone();
         uses.sort_by_cached_key(|own| all.iter().filter(|it| it != &own).count());
         for succession in uses {
-            if let Some(&(party, kind)) = tickets.get(&succession.from()) {
-                let newcomers = self.errand.newcomers.iter_mut().filter(|_| kind == Kind::Worker);
-                newcomers.for_each(|all| all.push(succession.to()));
+            if let Some(&party) = tickets.get(&succession.from()) && succession.is_genuine() {
+ self.users.entry(party).or_insert(succession.to());
                 self.history.leave(Change::Succession(party, succession.clone().into()));
             }
         }

@@ -1,13 +1,13 @@
 //! What a log adds up to, and which changes may come next.
 
 use super::{
-    Admin, Change, Fact, FactId, Kind, Origin, Roster, Succession, admin,
+    Admin, Change, Fact, FactId, Kind, Origin, Party, Roster, Succession, admin,
     appointment::Rank,
     entry::{Delta, Signed, Sort},
 };
 use crate::{Address, Hash};
 use minicbor::{Decode, Encode};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 #[derive(Clone, Default)]
 pub(super) struct State {
@@ -22,6 +22,8 @@ pub(super) struct State {
     pub edits: HashMap<Hash, bool>,
     /// Each address whose entry has ended, with the version that ended it.
     pub revoked: Vec<(Address, u64)>,
+    /// The tickets that another orderer may have spent. A second machine must not pass for the first.
+    barred: HashSet<FactId>,
     is_host_confirmed: bool,
     /// The entry of the worker that is to host the first coordinator.
     first_ticket: Option<FactId>,
@@ -77,6 +79,8 @@ pub(super) struct Effect {
     /// Whoever orders it must do so before then.
     expires_ms: Option<u64>,
     is_decree: bool,
+    /// It shows that somebody else has ordered entries, or spent tickets before there was a log.
+    bars_tickets: bool,
 }
 
 impl State {
@@ -141,8 +145,8 @@ impl State {
     }
 
     pub fn apply(&mut self, effect: Effect) {
-        let Effect { facts, author, edit, is_barrier, leads, .. } = effect;
-        let (is_first, census) = (self.edits.is_empty(), self.rank.census());
+        let Effect { facts, author, edit, is_barrier, leads, bars_tickets, .. } = effect;
+        let (is_first, census, host) = (self.edits.is_empty(), self.rank.census(), self.host);
         let has = |test: fn(&Fact) -> bool| facts.facts().any(|(_, fact)| test(fact));
         let takes_away = has(|it| it.is_ended() || matches!(it, Fact::Removed | Fact::Freed(..)));
         let may_move = has(|it| matches!(it, Fact::Coordinator(_) | Fact::Unknown(_)))
@@ -170,6 +174,11 @@ impl State {
             true => self.leads_in(&self.roster, author),
             false => self.leads_in(&leads, None),
         };
+        if bars_tickets || is_census && self.host != host {
+            let tickets = self.roster.unused_tickets().filter(|(_, it)| it.kind == Kind::Worker);
+            let old = tickets.map(|(id, _)| id).filter(|&id| awaited.contains(&id) || self.roster.awaits(id));
+            self.barred.extend(old);
+        }
         let salt = !self.rank.census();
         self.roster.apply(awaited.into_iter().map(|id| (id ^ salt, Fact::Awaited(id))).collect());
     }
@@ -193,13 +202,14 @@ impl State {
         if is_first {
             let admins = Vec::from_iter(facts.admins().cloned());
             let is_admin = admin::leads_to(self.fleet, &Roster::default(), &admins, author);
-            let effect = Effect { facts, is_barrier: true, is_decree: true, ..effect };
+            let effect = Effect { facts, is_barrier: true, is_decree: true, bars_tickets: true, ..effect };
             return is_admin.then_some(effect).ok_or(Refusal::NotAdmin);
         }
         let is_before_census = census != self.rank.census();
         if is_before_census || follows == Hash::default() {
             effect.leads = facts.clone();
             effect.leads.retain(|id, _| self.roster.get(id).is_none());
+            effect.bars_tickets = effect.leads.appointment().is_some() || effect.leads.parties(Kind::Worker).next().is_some();
         }
         match sort {
             _ if was_ordered => facts.retain(|_, fact| !matches!(fact, Fact::Coordinator(_))),
@@ -240,14 +250,24 @@ impl State {
         if party.keys.windows(2).any(|pair| pair == [from, to]) {
             return Err(Refusal::Repeated);
         } else if party.open_key() != Some(from) {
-            return Err(Refusal::Used);
-        } else if party.kind == Kind::Worker && !was_ordered && self.roster.awaits(id) {
+            let is_twin = was_ordered && party.kind == Kind::Worker && party.keys.first() == Some(&from);
+            return is_twin.then(|| self.second_machine(party, to)).flatten().ok_or(Refusal::Used);
+        } else if !was_ordered && self.barred.contains(&id) {
             return Err(Refusal::Doubtful);
         }
         let expires_ms = party.address().is_none().then_some(party.expires_ms);
         party.succeed(succession);
         let facts = Roster::from_iter([(id, Fact::Party(party))]);
         Ok(Effect { facts, expires_ms, ..Effect::default() })
+    }
+
+    /// Two branches gave one ticket to two machines. The other counts as removed, so a census waits for it.
+    fn second_machine(&self, first: Party, machine: Address) -> Option<Effect> {
+        let id = FactId::from_be_bytes(machine.0.as_chunks().0[0]);
+        let (keys, ended_ms) = (vec![first.keys[0], machine], Some(first.expires_ms));
+        let party = Party { name: format!("{}.{id:x}", first.name), keys, ended_ms, ..first };
+        let facts = Roster::from_iter([(id, Fact::Party(party))]);
+        self.roster.get(id).is_none().then(|| Effect { facts, ..Effect::default() })
     }
 
     /// A revocation that was left also ends the keys and tickets that its author could not know of.

@@ -82,9 +82,13 @@ struct Member {
 }
 
 impl Member {
+    fn has_joined(&self) -> bool {
+ self.replica.own_entry().is_some_and(|entry| entry.address().is_some())
+}
+
     fn read_again_if_unanswered(&mut self, now: Duration) {
         let roster = self.replica.roster();
-        let has_none = roster.version() > 0 && roster.appointment().is_none();
+        let has_none = self.has_joined() && roster.appointment().is_none();
         if self.replica.is_current() || roster.is_left_out() || has_none {
             self.unanswered = 0;
         } else {
@@ -137,13 +141,13 @@ impl<D: Disk> Worker<D> {
 
     /// Why the worker has had no word on its roster for too long. No job starts then either.
     pub(super) fn awaited_coordinator(&self) -> Option<Wait> {
-        let Member { replica, lease, .. } = self.fleet.member.as_ref()?;
+        let member @ Member { replica, lease, .. } = self.fleet.member.as_ref()?;
         let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
         let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
         // The fleet gives no grant on a worker that has yet to join, or has been removed.
         (is_due
             && !replica.is_orderer()
-            && replica.own_entry().is_some_and(|it| it.address().is_some()))
+            && member.has_joined())
         .then(|| {
             self.claims
                 .as_ref()
@@ -151,6 +155,11 @@ impl<D: Disk> Worker<D> {
                 .map_or(Wait::Unnamed, |it| Wait::Silent(it.into()))
         })
     }
+
+    /// Whether the worker knows of entries that its coordinator lacks. A census must get those first.
+    pub(super) fn has_orphans(&self) -> bool {
+ self.fleet.member.as_ref().is_some_and(|member| !member.replica.orphans().is_empty())
+}
 
     /// While this holds, calls wait.
     pub(super) fn awaits_roster(&self) -> bool {

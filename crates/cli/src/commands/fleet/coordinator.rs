@@ -89,9 +89,6 @@ impl Admin<'_> {
     }
 
     async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
-        if recover {
-            self.fleet.consult_workers().await?;
-        }
         let address = self.find(worker).await?;
         let reports = self.client.confirm_roster(&mut self.fleet, &[address], wait).await?;
         ensure!(

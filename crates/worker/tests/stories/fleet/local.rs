@@ -1,10 +1,10 @@
 //! The word of the worker's own administrator, beside the roster's.
 
 use super::{Admin, BOB, DAY_MS, fleet, join};
-use crate::bench::Bench;
+use crate::bench::{Bench, OWNER};
 use sealrun_protocol::{
     Identity, Rng,
-    fleet::{Edit, EditError, Fact, Grant, Kind, Party, Replica, Terms},
+    fleet::{Change, Edit, EditError, Fact, Grant, Kind, Party, Replica, Saved, Succession, Terms},
     message::{ClientMessage, WorkerMessage},
     route::{LinkEvent, MirrorInfo},
 };
@@ -107,8 +107,9 @@ fn a_change_of_key_moves_a_local_grant_of_another_name() {
     let (mut bench, mut admin) = fleet();
     publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
     say(&mut bench, |it| allow(it, "guest", BOB, &["echo"]));
-    let old = Identity::from_text(&bench.users[BOB].to_text()).unwrap();
-    admin.hand_over(&mut bench, &old, OTHER);
+    let (bob, _) = admin.replica.roster().parties(Kind::Person).find(|it| it.1.name == "bob").unwrap();
+    let succession = Succession::new(&bench.users[BOB], &bench.users[OTHER]);
+    admin.hand_over(&mut bench, bob, succession);
     assert_eq!((bench.card(BOB).grant, tasks(&mut bench, OTHER)), (None, vec!["echo".into()]));
 }
 
@@ -173,16 +174,19 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
         edit.revoke("bob").and_then(|()| edit.invite("bob", &terms(true))).unwrap()
     });
     // That release wrote the same, but no count.
-    let mut roster = admin.replica.roster().clone();
+    let mut roster = admin.replica.expected(bench.now);
     let (id, bob) = roster.parties(Kind::Person).find(|it| !it.1.is_live()).unwrap();
     roster.insert(id, Fact::Party(Party { revocations: None, ..bob.clone() }));
     bench.registers = before;
-    admin.replica = Replica::new(admin.replica.membership().clone(), roster, Rng::seeded(3));
+    let ada = Identity::from_text(&bench.users[OWNER].to_text()).unwrap();
+    admin.replica = Replica::new(admin.replica.membership().clone(), ada.into(), Saved { roster, ..Saved::default() }, Rng::seeded(3));
     let keys = Some(bench.identity.public().clone());
     let mirror = MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
     admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
     admin.replica.read(bench.now);
     admin.answer(&mut bench);
+    let orphans = admin.replica.orphans().values().cloned().map(Change::Orphan).collect();
+    admin.catch_up(&mut bench, orphans);
     admin.accept(&mut bench, &ticket, OTHER);
     assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
 }

@@ -97,7 +97,7 @@ impl FleetStory {
             edit.allow(Grant { tasks: vec!["quick".into()], ..Grant::of_all(GROUP) })?;
             let mut done = Confirmed::default();
             done.tickets.insert(WORKER.into(), edit.enrol(WORKER, FOR_GOOD.as_millis() as u64)?);
-            for name in ["bob", "guest"] {
+            for name in ["bob", "guest", "reader"] {
                 done.tickets.insert(name.into(), edit.invite(name, &terms())?);
             }
             Ok(done)
@@ -111,6 +111,7 @@ impl FleetStory {
         self.story.world.run_for(Duration::from_secs(2))?;
         self.join(SHARED, "guest", guest)?;
         self.join(BOB, "bob", bob)?;
+        self.join(READER, "reader", self.story.world.fleet.laptops[READER].identity.clone())?;
         self.edit(ADA, |edit| edit.appoint("bob").map(|()| Confirmed::default()))
     }
 
@@ -198,8 +199,8 @@ impl FleetStory {
     }
 
     fn read_afresh(&mut self) {
-        let ticket = self.ticket(WORKER);
-        self.story.world.paste(READER, &ticket, self.story.world.worker.clone());
+        let (ticket, world) = (self.ticket("reader"), &mut self.story.world);
+        world.paste(READER, &ticket, world.fleet.laptops[READER].identity.clone());
         self.story.world.read_roster(READER);
     }
 

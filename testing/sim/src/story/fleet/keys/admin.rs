@@ -57,6 +57,12 @@ impl Lab {
         self.fleet.wait_for_laptops().map(|()| self.announce())
     }
 
+    /// A recovery by Ada, after which Bob runs the command that it waits for.
+    pub fn recover(&mut self, at: usize) -> Result<(), Violation> {
+        self.appoint(ADA, at, true)?;
+        self.fleet.edit(BOB, |_| Ok(Confirmed::default()))
+    }
+
     pub fn begin_to_appoint(&mut self, admin: usize, at: usize, recover: bool) {
         self.world().report.count(if recover { "claim: a recovery" } else { "claim: a move" });
         self.world().edit_roster(admin, move |edit| {

@@ -78,11 +78,11 @@ impl Lab {
         self.repair_roster()?;
         // A move that overtakes another, or forks from it, can find nobody to hand over.
         if appointments > 1 && self.is_moving() {
-            self.appoint(ADA, 1, true)?;
+            self.recover(1)?;
         }
-        // The command asks again, since a worker takes no note of news while it is reading.
+        // An administrator may only now have been shown the recovery that waits for them.
         self.pass(Duration::from_secs(3))?;
-        self.announce();
+        self.repair_roster()?;
         self.calm()
     }
 

@@ -76,7 +76,7 @@ fn an_earlier_releases_claims_stand_in_for_a_worker_that_is_waived() -> Told {
     for node in &mut world.nodes[1..] {
         (node.old_claims, node.lag) = (batches.to_vec(), Duration::from_millis(100));
     }
-    lab.appoint(ADA, HUB, true)?;
+    lab.recover(HUB)?;
     let round = lab.ask(&Question::Status, |answer| match answer {
         Answer::Status(status) => Some(status.round),
         _ => None,
@@ -93,7 +93,7 @@ fn a_spent_key_that_today_is_refused_as_ambiguous_is_a_conflict() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let batch = lab.old_claim("40.000", Claim { stamp: 1, step: Step::Take });
     lab.world().nodes.iter_mut().for_each(|node| node.old_claims = vec![batch.clone()]);
-    lab.appoint(ADA, HUB, true)?;
+    lab.recover(HUB)?;
     let world = lab.world();
     let request = world.request_at(1, Action::Run("reagent".into()), "40.000");
     world.tell_instrument(1, vec![ClientMessage::Submit(request.expect("it has a card"))]);
