@@ -51,7 +51,7 @@ def two_instruments(rig):
 
 
 def two_administrators(rig):
-    fleet(rig), invite(rig, "bob")
+    fleet_with_a_hub(rig), invite(rig, "bob")
     rig.cli("fleet", "admin", "bob", "--wait", "20s")
     rig.cli("run", "seq", "spend", "tag=warm", user="bob")
 

@@ -54,17 +54,16 @@ ADDITIONS = [
     # A restricting field.
     ("protocol/src/job.rs", "pub struct Request {", "#[n(30)] pub novel: Option<u8>,"),
     ("client/src/core/plan.rs", "key_status: None,", f"novel: {IS_SET}.map(|_| 1),"),
-    # A kind of fact, which no worker need confirm.
+    # A kind of fact.
     ("protocol/src/fleet/roster.rs", "pub enum Fact {", VARIANT),
     (
-        "protocol/src/fleet/roster.rs",
-        "self.insert(VERSION, Fact::Version(version));",
-        f"if {IS_SET}.is_some() {{ self.insert(77, Fact::Novel(1)); }}",
+        "protocol/src/fleet/edit.rs",
+        "let Terms { groups, expires_ms, ttl_ms, replace } = terms;",
+        f"if {IS_SET}.is_some() {{ self.insert(Fact::Novel(1)); }}",
     ),
-    ("protocol/src/fleet/roster.rs", "*id != UNREADABLE && fact.is_known()", "&& *id != 77"),
     (
         "protocol/src/fleet/roster.rs",
-        "for (id, fact) in other.0 {",
+        "for (id, fact) in facts.0 {",
         'if fact == Fact::Novel(1) { eprintln!("novel: fact seen"); }',
     ),
 ]

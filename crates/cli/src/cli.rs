@@ -317,7 +317,7 @@ impl Cli {
                 proof::verify(args, format).map(done).map_err(otherwise("bad_proof"))
             }
             Command::Init(relays) => identity::init(relays, format).await.map(done),
-            Command::Join(args) => identity::join(args, format).await.map(done),
+            Command::Join(args) => identity::join(args, format).await,
             Command::Address => {
                 identity::print(Home::open(&Home::default_dir()?)?.address(), format).map(done)
             }

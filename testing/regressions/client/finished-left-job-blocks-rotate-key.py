@@ -8,7 +8,7 @@ JOB = ["seq", "reagent", "tag=l", "--key", "L"]
 
 def rotates(node_is_away, rest_s):
     with Rig(relays=3) as rig:
-        small_fleet(rig), invite(rig, "bob")
+        fleet_with_a_hub(rig), invite(rig, "bob")
         until(lambda: rig.cli("run", "seq", "spend", "tag=a", user="bob", ok=False).returncode == 0, "a job")
         time.sleep(1)
         rig.kill("seq")

@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_a_refused_cancel_never_acts():
     with Rig(relays=3) as rig:
-        small_fleet(rig)
+        fleet_with_a_hub(rig)
         invite(rig, "bob")
         rig.cli("run", "seq", "reagent", "tag=FC0", "--key", "FC0", user="bob")
         time.sleep(2)

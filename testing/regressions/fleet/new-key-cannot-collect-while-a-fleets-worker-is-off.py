@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_results_move_with_the_key():
     with Rig(3) as rig:
-        fleet(rig), invite(rig, "ada")
+        fleet_with_a_hub(rig), invite(rig, "ada")
         rig.cli(
             "submit", "seq", "reagent", "tag=FC1", "seconds=1", "bytes=500000", "--key", "FC1", user="ada"
         )

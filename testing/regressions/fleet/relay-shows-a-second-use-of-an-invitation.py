@@ -8,7 +8,7 @@ TRIGGER = not os.environ.get("CONTROL")
 def case_an_invitation_is_used_once_whatever_the_relay_shows():
     with Rig() as rig:
         volume = node_on_a_volume(rig, 0)
-        fleet(rig)
+        fleet_with_a_hub(rig)
         rig.cli("run", "seq", "spend", "tag=warm")
         invitation = rig.cli("fleet", "invite", "ada").stdout.strip()
         rig.kill("seq")

@@ -8,7 +8,7 @@ TRIGGER = not os.environ.get("CONTROL")
 def case_a_revocation_outlasts_a_relay_that_hides_it():
     with Rig() as rig:
         volume = node_on_a_volume(rig, 0)
-        fleet(rig), invite(rig, "ada")
+        fleet_with_a_hub(rig), invite(rig, "ada")
         rig.cli("run", "seq", "spend", "tag=warm", user="ada")
         rig.kill("seq")
         with hidden_afterwards(rig, volume, TRIGGER):

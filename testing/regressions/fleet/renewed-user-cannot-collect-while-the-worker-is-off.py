@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_a_renewed_user_collects_from_the_mirrors():
     with Rig(relays=3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         invite(rig, "bob", "--for", "1h" if CONTROL else "25s")
         ends = time.monotonic() + 25
         rig.cli("submit", "seq", "spend", "tag=a", "bytes=300000", "--key", "A", user="bob")

@@ -15,9 +15,8 @@ def take(program, identity, key):
 def case_a_revoked_member_cannot_block_a_reagent():
     with Rig() as rig:
         fleet_with_a_hub(rig)
-        invitation = rig.cli("fleet", "invite", "ada").stdout.strip()
-        rig.cli("join", invitation, user="ada")
-        ada = Member(rig, invitation)
+        invite(rig, "ada")
+        ada = Member(rig, Identity.read(rig.dir / "ada/identity"), "hub")
         rig.cli("fleet", "revoke", "ada", "--wait", "20s")
         rig.cli("run", "seq", "reagent", "tag=warm", "--key", "warm")
         take(ada, Identity.read(rig.dir / "hub/identity"), "FC0")

@@ -1,6 +1,6 @@
 """An administrator who set a worker up before it joined the fleet can recover it after `fleet revoke`, while it is off."""
 
-from steps import *
+from sites import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -19,7 +19,7 @@ def case_a_revoked_administrator_cannot_recover_a_worker_that_she_brought_along(
         rig.cli("run", "seq", "reagent", "tag=S1", "--key", "FC1", "--wait", "20s", user="bob")
         rig.cli("fleet", "status", "--wait", "20s")
         rig.kill("seq")
-        rig.cli("fleet", "revoke", "admin", user="bob")
+        stored(rig, "fleet", "revoke", "admin", user="bob")
         time.sleep(12)
         need(
             not recovers(rig, "alice"),

@@ -14,6 +14,10 @@ def case_the_home_that_changed_its_key_can_recover():
         admin = lambda *args: rig.cli("fleet", *args, user="it").stdout.strip()
         admin("init", "core")
         rig.cli(
+            "worker", "init", "--dir", rig.dir / "hub", "--fleet", admin("enrol", "hub"), user="workstation"
+        )
+        rig.start_worker("hub")
+        rig.cli(
             "worker", "init", "--dir", rig.folders["w"], "--fleet", admin("enrol", "w"), user="workstation"
         )
         rig.cli("join", admin("invite", "alice"))

@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_an_administrator_recovers_a_worker_after_rotating_her_key():
     with Rig(relays=3) as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         rig.cli("fleet", "status", "--wait", "20s")
         rig.cli("submit", "seq", "reagent", "tag=S1", "bytes=300000", "--key", "FC1")
         until(lambda: rig.job("status", "seq/FC1")["state"] == "succeeded", "the outcome")

@@ -7,7 +7,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def case_an_administrator_recovers_a_worker_after_rotating_her_key():
     with Rig() as rig:
-        fleet(rig)
+        fleet_with_a_hub(rig)
         rig.cli("fleet", "status", "--wait", "20s")
         rig.spawn("own", "mirror", "--dir", rig.dir / "own", *rig.relay_flags(None))
         until(lambda: (rig.dir / "own.out").read_text().strip(), "a mirror's address")

@@ -12,6 +12,7 @@ def bob_enrols_seq2(rig):
     with open(rig.dir / "seq2/worker.toml", "a") as config:
         config.write(rig.counted_tasks())
     rig.start_worker("seq2")
+    rig.cli("fleet", "status", "seq2", "--wait", "20s", user="bob")
     rig.cli("run", "seq2", "spend", "tag=warm", user="bob")
 
 
@@ -23,8 +24,9 @@ def case_a_fleet_has_one_first_coordinator():
         with hidden_afterwards(rig, volume, TRIGGER):
             add_fleet_worker(rig, "seq")
             rig.cli("run", "seq", *FC1)
-            rig.kill("seq")
+            TRIGGER and rig.kill("seq")
         bob_enrols_seq2(rig)
+        TRIGGER or rig.kill("seq")
         rig.cli("fleet", "coordinator", "seq2", user="bob", ok=False)
         rig.job("run", "seq2", *FC1[:-1], "8s", user="bob")
         started_once(rig)

@@ -1,12 +1,13 @@
 //! The user's identity: `init`, `join`, `address`, `rotate-key`, `repair`.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use sealrun_client::{Fleet, Home};
+use sealrun_client::Home;
 use sealrun_link::{LinkConfig, RelayUrl, UrlError};
-use sealrun_protocol::fleet::{Kind, Outcome, Ticket};
+use sealrun_protocol::fleet::{Kind, Ticket};
 use sealrun_protocol::{Address, Invitation};
 use serde_json::json;
 
@@ -54,7 +55,7 @@ pub async fn init(relays: Relays, format: Format) -> Result<()> {
     print(sealrun_client::init(&dir, relays.into()).await?, format)
 }
 
-pub async fn join(args: Join, format: Format) -> Result<()> {
+pub async fn join(args: Join, format: Format) -> Result<ExitCode> {
     let (pasted, dir) = (pasted(args.invitation)?, Home::default_dir()?);
     let bad =
         |error| failure::coded("bad_invitation", anyhow!("paste the whole invitation: {error}"));
@@ -70,24 +71,16 @@ pub async fn join(args: Join, format: Format) -> Result<()> {
         let invitation = Ticket::parse(Kind::Person, &pasted).map_err(bad)?;
         ensure!(args.name.is_none(), "a fleet names its own workers; leave the name out");
         trust_ca(&invitation.relays, &invitation.token)?;
-        let (outcome, workers) = Fleet::join(&dir, &invitation).await?;
-        let (fleet, is_left) = (&invitation.membership.fleet_name, outcome == Outcome::Left);
-        let done = match is_left {
-            true => format!(
-                "you join {} once its coordinator runs, unless the invitation has expired by then",
-                text::word(fleet)
-            ),
-            false => format!("joined {}; `sealrun workers` lists its workers", text::word(fleet)),
-        };
-        return format
-            .confirm(&json!({ "fleet": fleet, "workers": workers, "left": is_left }), done);
+        return super::fleet::join(&dir, &invitation, format).await;
     }
     let invitation = pasted.parse::<Invitation>().map_err(bad)?;
     trust_ca(&invitation.relays, &invitation.token)?;
     let worker =
         sealrun_client::join(&dir, &invitation, args.name.as_deref().unwrap_or("lab")).await?;
     let name = text::word(&worker.name);
-    format.confirm(&worker, format_args!("joined {name}; `sealrun tasks {name}` lists its tasks"))
+    format
+        .confirm(&worker, format_args!("joined {name}; `sealrun tasks {name}` lists its tasks"))?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// An argument that holds a secret, or standard input if it is `-`.

@@ -112,7 +112,7 @@ impl Fleet {
         client.close().await?;
         let is_member = |it: &Worker| fleet.workers().any(|(_, address)| address == it.address);
         let workers = workers.into_iter().filter(is_member).collect();
-Ok((fleet, workers))
+        Ok((fleet, workers))
     }
 
     pub fn all(home: &Home) -> Result<Vec<Self>> {
@@ -221,7 +221,8 @@ Ok((fleet, workers))
 
     /// Whether the fleet waits for an edit or a bulletin by this identity.
     pub(crate) fn owes_edit(&mut self) -> bool {
-        self.replica.owed_edit(Now::system()).is_some() || self.replica.is_orderer() && !self.replica.is_stored(Now::system())
+        self.replica.owed_edit(Now::system()).is_some()
+            || self.replica.is_orderer() && !self.replica.is_stored(Now::system())
     }
 
     pub async fn read(&mut self, patience: Duration) -> Result<()> {
@@ -239,7 +240,6 @@ Ok((fleet, workers))
         }
         if self.saved == Some(self.replica.revision()) { Ok(()) } else { self.save(false) }
     }
-
 
     /// A no takes back an earlier yes, since the worker may have left the fleet or lost its journal.
     pub(crate) fn note_answers(

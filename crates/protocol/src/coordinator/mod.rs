@@ -78,6 +78,9 @@ pub struct Batch {
     /// Of jobs that it would start.
     #[n(6)]
     pub spends: Vec<String>,
+    /// It has entries of another branch of the roster's log, which may name workers.
+    #[n(10)]
+    pub has_orphans: Option<bool>,
 }
 
 /// A worker in the sender's roster.

@@ -4,8 +4,8 @@
 //! end of the log and the edits that wait for the coordinator.
 
 use super::{
-    Access, Admin, Change, Entry, Fact, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster, admin,
-    appointment::Rank, entry::Signed, history::History,
+    Access, Admin, Change, Entry, Fact, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster,
+    admin, appointment::Rank, entry::Signed, history::History,
 };
 use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
 use minicbor::{Decode, Encode, bytes::ByteVec};

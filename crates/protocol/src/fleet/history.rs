@@ -159,6 +159,13 @@ impl History {
         self.left.retain(|other| other != change);
     }
 
+    /// For those that the coordinator has seen, and has not taken in.
+    pub fn give_up_orphans(&mut self, refused: &[Change]) {
+        let (fleet, count) = (self.membership.fleet, self.orphans.len());
+        self.orphans.retain(|_, entry| !refused.contains(&entry.as_orphan(fleet)));
+        self.is_settled &= self.orphans.len() == count;
+    }
+
     /// What the log lacks, in the order in which it should be offered.
     pub fn pending(&self) -> Vec<Change> {
         let fleet = self.membership.fleet;

@@ -72,6 +72,7 @@ struct Talk {
     changes: VecDeque<Change>,
     /// How many of them the open call has.
     offered: usize,
+    answered: Vec<Change>,
     refusal: Option<(Change, Refusal)>,
 }
 
@@ -81,6 +82,8 @@ pub(super) struct Heard {
     /// Both have the same log.
     pub is_level: bool,
     pub is_member: Option<bool>,
+    /// The changes that the worker has seen.
+    pub answered: Vec<Change>,
     pub refusal: Option<(Change, Refusal)>,
     pub time_ms: u64,
 }
@@ -121,8 +124,9 @@ impl Peer {
             self.call(talk, offer, now);
             return None;
         }
-        let (Talk { began, refusal, .. }, is_level) = (talk, head == history.log().head());
-        Some(Heard { began, is_level, is_member, refusal, time_ms })
+        let (Talk { began, answered, refusal, .. }, is_level) =
+            (talk, head == history.log().head());
+        Some(Heard { began, is_level, is_member, answered, refusal, time_ms })
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
@@ -155,7 +159,7 @@ impl Talk {
         let last = self.offered.checked_sub(1).map(|last| self.changes[last].clone());
         self.refusal = last.zip(page.refusal).or(self.refusal.take());
         let Some(entries) = page.entries else { return self.find_shared(&page, history) };
-        self.changes.drain(..self.offered);
+        self.answered.extend(self.changes.drain(..self.offered));
         let shared = *self.shared.get_or_insert(self.after.length);
         let end = entries.iter().fold(self.after, |head, entry| entry.head_after(head));
         let has_more = !entries.is_empty() && end != page.head;

@@ -4,8 +4,8 @@
 //! with the coordinator's. One that changes something then tells the mirrors.
 
 use super::{
-    Admin, Bulletin, Change, Edit, Entry, Fact, FactId, Head, Kind, Mark, Membership, Offer, Page, Party,
-    Put, Query, Refusal, Registers, Roster, Saved, Succession, Value, admin,
+    Admin, Bulletin, Change, Edit, Entry, Fact, FactId, Head, Kind, Mark, Membership, Offer, Page,
+    Party, Put, Query, Refusal, Registers, Roster, Saved, Succession, Value, admin,
     board::Board,
     bulletin::{MAX_LEFT_BYTES, News, reader_key},
     entry::{Delta, fitting},
@@ -104,8 +104,19 @@ impl Replica {
         let board = Board::new(membership.fleet, rng.fork());
         let (secret, users, peer, errand, heard, ahead_ms, commands) = Default::default();
         let history = History::new(membership, saved);
-        let mut replica =
-            Self { identity, history, secret, users, board, peer, errand, heard, ahead_ms, commands, rng };
+        let mut replica = Self {
+            identity,
+            history,
+            secret,
+            users,
+            board,
+            peer,
+            errand,
+            heard,
+            ahead_ms,
+            commands,
+            rng,
+        };
         replica.settle();
         replica
     }
@@ -394,7 +405,11 @@ impl Replica {
             let keys = if let Put::Succession(it) = &put { vec![it.from()] } else { Vec::new() };
             let at = now.tick + self.next_pause();
             self.board.ask(Some(put), keys, at);
-        } else if self.errand.is_read && self.secret.is_some() && !self.is_current() && !mem::replace(&mut self.errand.wants_uses, true) {
+        } else if self.errand.is_read
+            && self.secret.is_some()
+            && !self.is_current()
+            && !mem::replace(&mut self.errand.wants_uses, true)
+        {
             self.ask_mirrors(now.tick);
         } else if self.errand.is_unsure && !self.is_current() {
             let at = now.tick + self.next_pause();
@@ -443,7 +458,12 @@ impl Replica {
             .filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
         let hints =
             later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
-        let is_newcomer = |id| state.roster.party(id).is_some_and(|it| it.kind == Kind::Worker && it.address().is_none());
+        let is_newcomer = |id| {
+            state
+                .roster
+                .party(id)
+                .is_some_and(|it| it.kind == Kind::Worker && it.address().is_none())
+        };
         let newcomers = self.users.iter().filter(|it| is_newcomer(*it.0)).map(|it| *it.1);
         let is_new =
             |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
@@ -466,18 +486,20 @@ impl Replica {
     }
 
     fn handle_heard(&mut self, peer: Address, heard: Heard, now: Now) {
-        let Heard { began, is_level, is_member, refusal, time_ms } = heard;
+        let Heard { began, is_level, is_member, answered, refusal, time_ms } = heard;
         let (own, host) = (self.errand.own.as_ref(), self.history.state().host);
         self.refuse(refusal.filter(|(change, _)| Some(change) == own).map(|(_, why)| why));
         self.order_pending(now);
-        if host != Some(peer) || !self.history.is_found() {
-        } else if is_member == Some(false)
-            && self.own_entry().is_some_and(|it| it.address().is_some())
-        {
-            self.history.leave_out();
-        } else if is_level && is_member == Some(true) {
-            (self.heard, self.errand.is_heard) = (Some(began), true);
-            self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
+        let has_joined = self.own_entry().is_some_and(|entry| entry.address().is_some());
+        match is_member.filter(|_| host == Some(peer) && self.history.is_found()) {
+            Some(false) if has_joined => self.history.leave_out(),
+            Some(true) if is_level => {
+                (self.heard, self.errand.is_heard) = (Some(began), true);
+                self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
+                self.history.give_up_orphans(&answered);
+                self.settle();
+            }
+            _ => {}
         }
     }
 
@@ -502,7 +524,12 @@ impl Replica {
                 let forebears = self.bulletins().flat_map(|(_, contents)| contents.replaces);
                 replaces.extend(forebears.take(MAX_FOREBEARS));
                 let (keys, context) = ((&**signer, self.secret?), (now.wall_ms, &mut self.rng));
-                Some(Put::Bulletin(Bulletin::new((&self.history, &self.users), replaces, keys, context)))
+                Some(Put::Bulletin(Bulletin::new(
+                    (&self.history, &self.users),
+                    replaces,
+                    keys,
+                    context,
+                )))
             }
         }
     }
@@ -536,7 +563,11 @@ impl Replica {
 
     /// Those that a left edit makes or withdraws too.
     fn unused_tickets<'a>(&'a self, expected: &'a State) -> BTreeMap<FactId, &'a Party> {
-        expected.roster.unused_tickets().chain(self.history.state().roster.unused_tickets()).collect()
+        expected
+            .roster
+            .unused_tickets()
+            .chain(self.history.state().roster.unused_tickets())
+            .collect()
     }
 
     fn handle_answers(&mut self, query: Query, answers: &[Registers], now: Now) {
@@ -615,7 +646,10 @@ impl Replica {
 
     fn read_uses(&mut self, answers: &[Registers]) {
         let state = self.history.expected(0);
-        let tickets = self.unused_tickets(&state).into_iter().filter_map(|(id, it)| Some((it.open_key()?, id)));
+        let tickets = self
+            .unused_tickets(&state)
+            .into_iter()
+            .filter_map(|(id, it)| Some((it.open_key()?, id)));
         let tickets = BTreeMap::from_iter(tickets);
         let mut uses = Vec::from_iter(
             answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession),
@@ -624,8 +658,10 @@ impl Replica {
         let all = uses.clone();
         uses.sort_by_cached_key(|own| all.iter().filter(|it| it != &own).count());
         for succession in uses {
-            if let Some(&party) = tickets.get(&succession.from()) && succession.is_genuine() {
- self.users.entry(party).or_insert(succession.to());
+            if let Some(&party) = tickets.get(&succession.from())
+                && succession.is_genuine()
+            {
+                self.users.entry(party).or_insert(succession.to());
                 self.history.leave(Change::Succession(party, succession.clone().into()));
             }
         }

@@ -1,7 +1,7 @@
 //! What a log adds up to, and which changes may come next.
 
 use super::{
-    Admin, Change, Fact, FactId, Kind, Origin, Party, Roster, Succession, admin,
+    Admin, Appointment, Change, Fact, FactId, Kind, Origin, Party, Roster, Succession, admin,
     appointment::Rank,
     entry::{Delta, Signed, Sort},
 };
@@ -176,7 +176,9 @@ impl State {
         };
         if bars_tickets || is_census && self.host != host {
             let tickets = self.roster.unused_tickets().filter(|(_, it)| it.kind == Kind::Worker);
-            let old = tickets.map(|(id, _)| id).filter(|&id| awaited.contains(&id) || self.roster.awaits(id));
+            let old = tickets
+                .map(|(id, _)| id)
+                .filter(|&id| awaited.contains(&id) || self.roster.awaits(id));
             self.barred.extend(old);
         }
         let salt = !self.rank.census();
@@ -202,17 +204,22 @@ impl State {
         if is_first {
             let admins = Vec::from_iter(facts.admins().cloned());
             let is_admin = admin::leads_to(self.fleet, &Roster::default(), &admins, author);
-            let effect = Effect { facts, is_barrier: true, is_decree: true, bars_tickets: true, ..effect };
+            let effect =
+                Effect { facts, is_barrier: true, is_decree: true, bars_tickets: true, ..effect };
             return is_admin.then_some(effect).ok_or(Refusal::NotAdmin);
         }
         let is_before_census = census != self.rank.census();
         if is_before_census || follows == Hash::default() {
             effect.leads = facts.clone();
             effect.leads.retain(|id, _| self.roster.get(id).is_none());
-            effect.bars_tickets = effect.leads.appointment().is_some() || effect.leads.parties(Kind::Worker).next().is_some();
+            effect.bars_tickets = effect.leads.appointment().is_some()
+                || effect.leads.parties(Kind::Worker).next().is_some();
         }
         match sort {
-            _ if was_ordered => facts.retain(|_, fact| !matches!(fact, Fact::Coordinator(_))),
+            _ if was_ordered => {
+                facts.apply(Roster::from_iter(self.confirmed_host(&facts)));
+                facts.retain(|_, fact| !matches!(fact, Fact::Coordinator(_)));
+            }
             Sort::Revocation => effect.is_barrier = true,
             Sort::Orders => {}
             Sort::Decree if facts.appointment().is_some_and(|(_, it)| it.rank > self.rank) => {
@@ -230,6 +237,17 @@ impl State {
             Sort::Ordinary | Sort::Decree => return Err(Refusal::Stale),
         }
         Ok(Effect { facts, ..effect })
+    }
+
+    /// A first host orders its own joining, which another branch can only take on the founder's word.
+    fn confirmed_host(&self, facts: &Roster) -> Option<(FactId, Fact)> {
+        let (_, Appointment { host, origin: Origin::First(machine), .. }) = facts.appointment()?
+        else {
+            return None;
+        };
+        let mut party = self.roster.party(host).filter(|it| it.address().is_none())?.clone();
+        party.keys.push(machine);
+        Some((host, Fact::Party(party)))
     }
 
     /// Whether the author took a ticket for unused, or a key for current, that no longer is.
@@ -250,7 +268,8 @@ impl State {
         if party.keys.windows(2).any(|pair| pair == [from, to]) {
             return Err(Refusal::Repeated);
         } else if party.open_key() != Some(from) {
-            let is_twin = was_ordered && party.kind == Kind::Worker && party.keys.first() == Some(&from);
+            let is_twin =
+                was_ordered && party.kind == Kind::Worker && party.keys.first() == Some(&from);
             return is_twin.then(|| self.second_machine(party, to)).flatten().ok_or(Refusal::Used);
         } else if !was_ordered && self.barred.contains(&id) {
             return Err(Refusal::Doubtful);

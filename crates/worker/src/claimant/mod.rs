@@ -105,6 +105,7 @@ pub trait Ledger {
     /// Whether any job was accepted with the key.
     fn knows(&self, key: Family) -> bool;
     fn has_forgotten(&self) -> bool;
+    fn has_orphans(&self) -> bool;
     fn is_unfinished(&self, job: JobId) -> bool;
 }
 
@@ -283,6 +284,7 @@ impl Claimant {
         let mut jobs = Vec::new();
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger)?;
+            batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() {
             batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
             // The key of a job that has ended may have been freed, and must stay so.

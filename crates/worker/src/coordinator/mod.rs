@@ -123,6 +123,8 @@ impl Coordinator {
     ) -> Reply {
         let turn = *self.turns.entry(worker).or_insert_with(|| self.rng.u64());
         let mut listed = batch.upload.iter().flat_map(|it| it.workers.iter().flatten());
+        let knows_more = batch.has_orphans.is_some()
+            || listed.any(|it| !cx.view.workers.contains_key(&it.ticket));
         if let Some((_, done)) = self.answered.get(&worker).filter(|it| it.0 == number) {
             return Reply::hint(Answer::Done(done.clone()));
         } else if !office.is_filled {
@@ -131,7 +133,7 @@ impl Coordinator {
             return Reply::hint(Answer::Turn(turn));
         } else if batch.upload.is_some() && !cx.has_room {
             return Reply::not_now(Delay::Journal);
-        } else if office.is_census && listed.any(|it| !cx.view.workers.contains_key(&it.ticket)) {
+        } else if office.is_census && knows_more {
             return Reply::not_now(Delay::Roster);
         }
         let (records, done) = decide(worker, batch, office, cx, self.rng.u64());

@@ -81,10 +81,16 @@ struct Member {
     newest: Option<Subject>,
 }
 
+impl Fleet {
+    pub fn has_orphans(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| !member.replica.orphans().is_empty())
+    }
+}
+
 impl Member {
     fn has_joined(&self) -> bool {
- self.replica.own_entry().is_some_and(|entry| entry.address().is_some())
-}
+        self.replica.own_entry().is_some_and(|entry| entry.address().is_some())
+    }
 
     fn read_again_if_unanswered(&mut self, now: Duration) {
         let roster = self.replica.roster();
@@ -145,21 +151,13 @@ impl<D: Disk> Worker<D> {
         let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
         let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
         // The fleet gives no grant on a worker that has yet to join, or has been removed.
-        (is_due
-            && !replica.is_orderer()
-            && member.has_joined())
-        .then(|| {
+        (is_due && !replica.is_orderer() && member.has_joined()).then(|| {
             self.claims
                 .as_ref()
                 .and_then(|it| it.host())
                 .map_or(Wait::Unnamed, |it| Wait::Silent(it.into()))
         })
     }
-
-    /// Whether the worker knows of entries that its coordinator lacks. A census must get those first.
-    pub(super) fn has_orphans(&self) -> bool {
- self.fleet.member.as_ref().is_some_and(|member| !member.replica.orphans().is_empty())
-}
 
     /// While this holds, calls wait.
     pub(super) fn awaits_roster(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use sealrun_protocol::Address;
 use sealrun_protocol::fleet::{Kind, Outcome, Ticket};
 use sealrun_worker::Command;
@@ -50,7 +50,19 @@ pub async fn enrol(
         let why = output::explain(&error);
         output::note(format_args!("it joins at its next start or reload, since {why}"));
     }
-    if replica.outcome() == Outcome::Left {
+    let is_left = replica.outcome() == Outcome::Left;
+    if is_left
+        && has_run
+        && ticket.membership.host.or(replica.roster().coordinators_address()).is_some()
+    {
+        return Err(failure::coded(
+            "unreachable",
+            anyhow!(
+                "the fleet's coordinator does not answer, so it does not yet wait for the keys that were spent \
+             here. Run this again once it is running"
+            ),
+        ));
+    } else if is_left {
         output::note(
             "it joins once the fleet's coordinator runs, unless the ticket has expired by then",
         );

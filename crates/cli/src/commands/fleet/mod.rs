@@ -7,6 +7,7 @@ mod coordinator;
 mod enrol;
 mod status;
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,22 @@ pub async fn run(client: &Client, args: Args, format: Format) -> Result<ExitCode
     }
     let fleet = Fleet::open(client.home(), args.fleet.as_deref())?;
     Admin { client, fleet, format, withdrawn: Vec::new() }.run(args.command).await
+}
+
+/// `join`, with a fleet's invitation.
+pub async fn join(dir: &Path, invitation: &Ticket, format: Format) -> Result<ExitCode> {
+    let (fleet, workers) = Fleet::join(dir, invitation).await?;
+    let (name, is_left) = (text::word(fleet.name()), fleet.outcome() == Outcome::Left);
+    let done = match is_left {
+        true => format!(
+            "you join {name} once its coordinator runs, unless the invitation has expired by then"
+        ),
+        false => format!("joined {name}; `sealrun workers` lists its workers"),
+    };
+    format.confirm(&json!({ "fleet": fleet.name(), "workers": workers, "left": is_left }), done)?;
+    // People may be invited before the first worker is set up.
+    let is_new = fleet.roster().version() > 0 && fleet.roster().coordinators_address().is_none();
+    Ok(if is_left && !is_new { UNCONFIRMED.into() } else { ExitCode::SUCCESS })
 }
 
 impl Admin<'_> {
@@ -248,8 +265,11 @@ impl Admin<'_> {
     }
 
     /// Waits for the coordinator to order a left change, and returns the patience that remains.
-    async fn await_order(&mut self, Patience { wait }: Patience) -> Result<Patience> {
-        let began = Instant::now();
+    async fn await_order(
+        &mut self,
+        began: Instant,
+        Patience { wait }: Patience,
+    ) -> Result<Patience> {
         let rest = || wait.map(|it| it.saturating_sub(began.elapsed()));
         while self.fleet.outcome() == Outcome::Left
             && let Some(rest) = rest().filter(|it| !it.is_zero())
@@ -289,13 +309,13 @@ impl Admin<'_> {
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        let mut rest = patience;
+        let (began, mut rest) = (Instant::now(), patience);
         if self.fleet.outcome() == Outcome::Left && patience.wait.is_some() {
             // They obey a revocation or an order without the coordinator.
             let addresses = Vec::from_iter(workers.iter().map(|worker| worker.1));
             self.client.confirm_roster(&mut self.fleet, &addresses, None).await?;
             if !self.fleet.confirmed().is_superset(&addresses.into_iter().collect()) {
-                rest = self.await_order(patience).await?;
+                rest = self.await_order(began, patience).await?;
             }
         }
         let is_left = self.fleet.outcome() == Outcome::Left;

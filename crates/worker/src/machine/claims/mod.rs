@@ -376,6 +376,10 @@ impl<D: Disk> Ledger for Worker<D> {
         self.state.forgot_ms.is_some()
     }
 
+    fn has_orphans(&self) -> bool {
+        self.fleet.has_orphans()
+    }
+
     fn is_unfinished(&self, job: JobId) -> bool {
         self.scheduler.get(&job).is_some()
     }

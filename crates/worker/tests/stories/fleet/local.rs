@@ -107,7 +107,8 @@ fn a_change_of_key_moves_a_local_grant_of_another_name() {
     let (mut bench, mut admin) = fleet();
     publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
     say(&mut bench, |it| allow(it, "guest", BOB, &["echo"]));
-    let (bob, _) = admin.replica.roster().parties(Kind::Person).find(|it| it.1.name == "bob").unwrap();
+    let (bob, _) =
+        admin.replica.roster().parties(Kind::Person).find(|it| it.1.name == "bob").unwrap();
     let succession = Succession::new(&bench.users[BOB], &bench.users[OTHER]);
     admin.hand_over(&mut bench, bob, succession);
     assert_eq!((bench.card(BOB).grant, tasks(&mut bench, OTHER)), (None, vec!["echo".into()]));
@@ -179,7 +180,12 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
     roster.insert(id, Fact::Party(Party { revocations: None, ..bob.clone() }));
     bench.registers = before;
     let ada = Identity::from_text(&bench.users[OWNER].to_text()).unwrap();
-    admin.replica = Replica::new(admin.replica.membership().clone(), ada.into(), Saved { roster, ..Saved::default() }, Rng::seeded(3));
+    admin.replica = Replica::new(
+        admin.replica.membership().clone(),
+        ada.into(),
+        Saved { roster, ..Saved::default() },
+        Rng::seeded(3),
+    );
     let keys = Some(bench.identity.public().clone());
     let mirror = MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
     admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
