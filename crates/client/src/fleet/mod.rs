@@ -175,7 +175,8 @@ impl Fleet {
     }
 
     pub fn workers(&self) -> impl Iterator<Item = (&str, Address)> {
-        self.roster().present(Kind::Worker).map(|(worker, address)| (&*worker.name, address))
+        let present = self.roster().present(Kind::Worker);
+        present.map(|(worker, address)| (&*worker.name, address)).chain(self.replica.first_worker())
     }
 
     /// The workers that have told this home that they have the present roster.

@@ -83,7 +83,7 @@ impl Bulletin {
             Cipher::new(key).seal(&[], &mut plain, 0, rng);
             plain
         };
-        let wrapped_keys = readers(roster, time_ms).map(|(id, is_admin)| {
+        let wrapped_keys = readers(roster, history.state().host, time_ms).map(|(id, is_admin)| {
             seal(&reader_key(secret, id), codec::encode(&(key, is_admin.then_some(secret)))).into()
         });
         let revoked = state.revoked.iter().rev().take(MAX_REVOKED).rev();
@@ -199,12 +199,18 @@ pub(super) fn reader_key(secret: Secret, party: FactId) -> Secret {
 }
 
 /// Administrators, then workers, then other people, each with whether it is an administrator.
-fn readers(roster: &Roster, time_ms: u64) -> impl Iterator<Item = (FactId, bool)> {
+fn readers(
+    roster: &Roster,
+    host: Option<Address>,
+    time_ms: u64,
+) -> impl Iterator<Item = (FactId, bool)> {
     let admins =
         HashSet::<_>::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address));
     let is_admin = |it: &Party| it.address().is_some_and(|key| admins.contains(&key));
     let parties = roster.parties(Kind::Worker).chain(roster.parties(Kind::Person));
-    let readers = parties.filter(|(_, it)| it.may_read(time_ms)).map(|(id, it)| (id, is_admin(it)));
+    let readers = parties
+        .filter(|(_, it)| it.may_read(time_ms) || host.is_some() && it.address() == host)
+        .map(|(id, it)| (id, is_admin(it)));
     let mut readers = Vec::from_iter(readers);
     readers.sort_by_key(|&(_, is_admin)| !is_admin);
     readers.into_iter().take(MAX_READERS)

@@ -221,6 +221,16 @@ impl Replica {
             && !self.bulletins().any(|(bulletin, _)| bulletin.has_removed(key))
     }
 
+    /// The first worker by the mirrors' word, while it has yet to run and so to enter itself in the log.
+    pub fn first_worker(&self) -> Option<(&str, Address)> {
+        let (&id, &address) =
+            self.users.iter().find(|it| self.history.state().is_first_ticket(*it.0))?;
+        Some((
+            &self.roster().party(id).filter(|it| it.is_live() && it.address().is_none())?.name,
+            address,
+        ))
+    }
+
     /// Whether the mirrors hold anything of this fleet.
     pub fn is_on_relay(&self) -> bool {
         !self.board.bulletins.is_empty()

@@ -457,8 +457,8 @@ fn a_replaced_persons_queue_waits_for_their_new_laptop() {
     bench.finish(first);
     bench.pass(DAY);
     let laptop = Identity::generate(&mut Rng::seeded(9));
-    let first = Succession::new(&Identity::from_seed(ticket.seed), &laptop);
-    let both = [first, Succession::new(&laptop, &bench.users[2])];
+    let joining = Succession::new(&Identity::from_seed(ticket.seed), &laptop);
+    let both = [joining, Succession::new(&laptop, &bench.users[2])];
     admin.catch_up(
         &mut bench,
         both.map(|it| Change::Succession(ticket.membership.party, it.into())).into(),

@@ -28,7 +28,8 @@ pub struct Fleet {
     pub confirmed: Confirmed,
     /// The revocations that were left for the coordinator.
     pub left: Confirmed,
-    /// The relay loses the mirrors' answers about the roster to every worker, and nothing else.
+    /// The relay loses the mirrors' answers about the roster to every worker, and the keys by
+    /// which a laptop would call one.
     pub is_withheld: bool,
     /// The relay has answered from its past, so a reader may miss what was confirmed.
     pub is_lied_to: bool,
@@ -68,8 +69,14 @@ enum Errand {
 
 impl Fleet {
     pub(super) fn withholds(&self, who: Who, event: &LinkEvent) -> bool {
-        let (Who::Copy(_), LinkEvent::Delivery(delivery)) = (who, event) else { return false };
-        self.is_withheld && matches!(Envelope::decode(&delivery.head), Ok(Envelope::FleetAnswer(_)))
+        self.is_withheld
+            && match (who, event) {
+                (Who::Copy(_), LinkEvent::Delivery(it)) => {
+                    matches!(Envelope::decode(&it.head), Ok(Envelope::FleetAnswer(_)))
+                }
+                (Who::Laptop(_), LinkEvent::Keys(_)) => true,
+                _ => false,
+            }
     }
 }
 

@@ -43,6 +43,8 @@ fn a_renewal_that_is_withheld_past_the_old_end_cancels_nothing() -> Result<(), V
     let job = fleet.story.queue_work(&["quick"])[0];
     fleet.story.world.run_for(Duration::from_secs(5))?;
     fleet.story.world.fleet.is_withheld = true;
+    fleet.story.world.stop(Who::Laptop(ADA), Stop::Kill);
+    fleet.wait_for_laptops()?;
     fleet.allow_until(None)?;
     fleet.story.world.leap(2 * HOUR);
     fleet.story.world.run_for(Duration::from_secs(60))?;

@@ -102,7 +102,8 @@ impl Lab {
         let world = self.world();
         world.everyone().into_iter().for_each(|who| world.boot_later(who, 100));
         self.fleet.wait_for_laptops()?;
-        for admin in [BOB, ADA] {
+        // Each may only be shown the other's recovery, which waits for them, by the other's command.
+        for admin in [BOB, ADA, BOB] {
             self.fleet.edit(admin, |_| Ok(Confirmed::default()))?;
         }
         self.announce();
