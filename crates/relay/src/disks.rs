@@ -36,6 +36,8 @@ pub enum Obstacle {
     Uncounted(#[n(0)] Vec<String>),
     #[n(4)]
     Merging,
+    #[n(5)]
+    AllDraining,
 }
 
 impl Verdict {
@@ -49,6 +51,8 @@ impl Verdict {
             Some(Obstacle::OnlyNode)
         } else if !silent.is_empty() {
             Some(Obstacle::Silent(silent))
+        } else if nodes.iter().all(|it| it.draining) {
+            Some(Obstacle::AllDraining)
         } else if census.nodes != nodes {
             Some(Obstacle::Uncounted(vec![router.member().url.clone()]))
         } else if !census.uncounted.is_empty() {
@@ -140,6 +144,9 @@ impl fmt::Display for Obstacle {
             ),
             Self::Uncounted(nodes) => {
                 write!(out, "there is no fresh count of the copies on {}", nodes.join(", "))
+            }
+            Self::AllDraining => {
+                write!(out, "every node is being drained, so none would keep the rosters and rules")
             }
             Self::Merging => write!(
                 out,
