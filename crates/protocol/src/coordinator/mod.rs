@@ -70,6 +70,9 @@ pub struct Batch {
     /// Of jobs that it would start.
     #[n(6)]
     pub spends: Vec<String>,
+    /// In a greeting: how many tickets the worker has used. A host that knows of fewer reads the roster.
+    #[n(7)]
+    pub tickets: Option<usize>,
 }
 
 /// A worker in the sender's roster.
@@ -92,6 +95,18 @@ pub struct Upload {
     /// In the last part: the workers in the sender's roster, which the relay may have hidden from others.
     #[n(2)]
     pub workers: Option<Vec<Enrolment>>,
+    /// Keys whose jobs ended unstarted. Claims from an old book, or an earlier release, may count them as spent.
+    #[n(3)]
+    pub unstarted: Vec<Family>,
+}
+
+/// A worker under one ticket. Before it joins with another, it may spend keys by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub struct Uploader {
+    #[n(0)]
+    pub ticket: FactId,
+    #[n(1)]
+    pub worker: Address,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -213,7 +228,7 @@ pub struct Handover {
     pub is_census: bool,
     /// The workers that have uploaded their keys in that round.
     #[n(2)]
-    pub uploaded: Vec<Address>,
+    pub uploaded: Vec<Uploader>,
     /// Of the last host's roster. The next host's must have these workers and as many restrictions.
     #[n(3)]
     pub workers: Vec<Enrolment>,

@@ -95,15 +95,24 @@ pub struct Draft {
     pub needs_entry: bool,
 }
 
+/// What a worker's jobs have done with the thing that a key names.
+#[derive(Clone, Copy)]
+pub enum Usage {
+    /// The ledger has no such job, perhaps because the journal has gone back.
+    Unknown,
+    /// Every one ended without starting.
+    Unstarted,
+    /// One has consumed it, or may yet.
+    Consumed,
+}
+
 pub trait Ledger {
     type Error;
 
     /// Every key, the oldest last.
     fn keys(&self) -> Vec<Family>;
-    /// Whether a job has consumed what the key names, or may yet.
-    fn has(&mut self, key: Family) -> Result<bool, Self::Error>;
-    /// Whether any job was accepted with the key.
-    fn knows(&self, key: Family) -> bool;
+    fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
+    /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
     fn is_unfinished(&self, job: JobId) -> bool;
 }
@@ -272,12 +281,10 @@ impl Claimant {
         let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
         for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
-            match ledger.has(key)? {
-                true => self.events.push_back(Event::Settled(key)),
-                false if has_forgotten || ledger.knows(key) => {
-                    batch.frees.push((key, Claim::Spent))
-                }
-                false => batch.frees.push((key, Claim::Held)),
+            match ledger.usage(key)? {
+                Usage::Consumed => self.events.push_back(Event::Settled(key)),
+                Usage::Unknown if !has_forgotten => batch.frees.push((key, Claim::Held)),
+                Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
             }
         }
         let mut jobs = Vec::new();
@@ -322,12 +329,16 @@ impl Claimant {
         let Some(round) = self.round else { return Ok(None) };
         self.upload.take_if(|(begun_in, _)| *begun_in != round);
         let (_, left) = self.upload.get_or_insert_with(|| (round, ledger.keys()));
-        let mut keys = Vec::new();
+        let (mut keys, mut unstarted) = (Vec::new(), Vec::new());
         for &key in left.iter().rev().take(MAX_NAMES) {
-            keys.extend(ledger.has(key)?.then_some(key));
+            match ledger.usage(key)? {
+                Usage::Consumed => keys.push(key),
+                Usage::Unstarted => unstarted.push(key),
+                Usage::Unknown => {}
+            }
         }
         let workers = (left.len() <= MAX_NAMES).then(|| view.enrolments().collect());
-        Ok(Some(Upload { round, keys, workers }))
+        Ok(Some(Upload { round, keys, workers, unstarted }))
     }
 
     /// Returns why the next batch should wait.

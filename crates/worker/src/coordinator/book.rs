@@ -4,7 +4,7 @@ use super::View;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, KeyName,
-    coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round},
+    coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round, Uploader},
     fleet::{FactId, Party},
 };
 use std::{
@@ -21,7 +21,7 @@ pub enum Record {
     #[n(1)]
     Gap(#[n(0)] bool),
     #[n(2)]
-    Uploaded(#[n(0)] Address, #[n(1)] Round),
+    Uploaded(#[n(0)] Uploader, #[n(1)] Round),
     /// It never makes a spent key a held one.
     #[n(3)]
     Claims(#[n(0)] Claims),
@@ -56,7 +56,7 @@ pub struct Office {
 pub enum Subject {
     Office,
     Gap,
-    Uploaded(Address),
+    Uploaded(Uploader),
     Used(FactId),
 }
 
@@ -64,7 +64,7 @@ pub enum Subject {
 pub struct Book {
     pub office: Option<Office>,
     pub has_gap: bool,
-    uploaded: BTreeMap<Address, Round>,
+    uploaded: BTreeMap<Uploader, Round>,
     used_tickets: BTreeSet<FactId>,
     /// Under a name, and a place in `workers`. Only uploads give a name to several.
     claims: BTreeMap<(KeyName, u32), Claim>,
@@ -158,12 +158,13 @@ impl Book {
         lists.into_iter().map(|((worker, claim), names)| Claims { worker, claim, names }).collect()
     }
 
-    pub fn has_upload(&self, worker: Address, round: Round) -> bool {
-        self.uploaded.get(&worker) == Some(&round)
+    pub fn has_upload(&self, worker: Address, round: Round, view: &View) -> bool {
+        view.joined.contains_key(&worker)
+            && view.tickets_of(worker).all(|it| self.is_uploader(it, round))
     }
 
-    pub fn uploaders(&self, round: Round) -> Vec<Address> {
-        self.uploaded.keys().copied().filter(|&it| self.has_upload(it, round)).collect()
+    pub fn uploaders(&self, round: Round) -> Vec<Uploader> {
+        self.uploaded.keys().copied().filter(|&it| self.is_uploader(it, round)).collect()
     }
 
     pub fn enrolments(&self, view: &View) -> Vec<Enrolment> {
@@ -187,7 +188,7 @@ impl Book {
     /// The names of the workers that may have spent keys which it lacks.
     pub fn awaited(&self, Office { round, is_census, .. }: Office, view: &View) -> Vec<String> {
         let is_awaited = |id: &FactId, worker: &Party| match worker.address() {
-            Some(address) if self.has_upload(address, round) => false,
+            Some(worker) if self.is_uploader(Uploader { ticket: *id, worker }, round) => false,
             Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
             None if self.used_tickets.contains(id) => is_census,
             // The relay can hide that a ticket has been used.
@@ -196,6 +197,10 @@ impl Book {
         let all = view.workers.iter().filter(|(id, _)| !view.waived.contains(&(round, **id)));
         let names = all.filter(|(id, it)| is_awaited(id, it)).map(|(_, it)| it.name.clone());
         BTreeSet::from_iter(names).into_iter().collect()
+    }
+
+    fn is_uploader(&self, uploader: Uploader, round: Round) -> bool {
+        self.uploaded.get(&uploader) == Some(&round)
     }
 
     fn place(&mut self, worker: Address) -> u32 {

@@ -19,7 +19,11 @@ pub struct Judge<'a> {
 
 impl Judge<'_> {
     pub fn free(&mut self) {
-        let frees = self.batch.frees.iter().map(|&(key, most)| (self.view.namer.name(key), most));
+        self.give_up(self.batch.frees.iter().copied());
+    }
+
+    fn give_up(&mut self, keys: impl Iterator<Item = (Family, Claim)>) {
+        let frees = keys.map(|(key, most)| (self.view.namer.name(key), most));
         let due = frees.filter(|&(name, most)| {
             self.book.claim(self.worker, name).is_some_and(|it| it <= most)
         });
@@ -28,9 +32,10 @@ impl Judge<'_> {
 
     /// Returns whether the worker's upload for this round is complete.
     pub fn upload(&mut self, office: Office) -> bool {
-        let had_all = self.book.has_upload(self.worker, office.round);
+        let had_all = self.book.has_upload(self.worker, office.round, self.view);
         let upload = self.batch.upload.as_ref().filter(|_| self.is_member || !had_all);
-        let Some(Upload { round, keys, workers }) = upload else { return had_all };
+        let Some(Upload { round, keys, workers, unstarted }) = upload else { return had_all };
+        self.give_up(unstarted.iter().map(|&key| (key, Claim::Spent)));
         let names = BTreeSet::from_iter(keys.iter().map(|&key| self.view.namer.name(key)));
         self.add_claims(Claim::Spent, names.iter().copied().collect());
         let Some(workers) = workers.as_ref().filter(|_| *round == office.round) else {
@@ -39,7 +44,8 @@ impl Judge<'_> {
         self.records.extend(self.book.news(workers, self.view));
         // All that the worker has is spent now, so these were freed by records that are lost.
         self.drop_claims(self.book.held_by(self.worker).filter(|it| !names.contains(it)).collect());
-        self.records.push(Record::Uploaded(self.worker, office.round));
+        let tickets = self.view.tickets_of(self.worker);
+        self.records.extend(tickets.map(|it| Record::Uploaded(it, office.round)));
         true
     }
 

@@ -80,17 +80,17 @@ impl Coordinator {
             (Question::Keys(batch), Some(office)) if view.joined.contains_key(&caller) => {
                 self.handle_batch(caller, (call.number, batch), office, cx)
             }
-            (Question::Status, Some(office)) if is_admin => Reply::hint(Answer::Status(Status {
-                round: office.round,
-                uploaded: book.uploaders(office.round),
-                delay: cx.delay(office),
-            })),
+            (Question::Status, Some(office)) if is_admin => {
+                let (round, workers) = (office.round, view.joined.keys().copied());
+                let uploaded = workers.filter(|&it| book.has_upload(it, round, view)).collect();
+                Reply::hint(Answer::Status(Status { round, uploaded, delay: cx.delay(office) }))
+            }
             (Question::Holders(_), Some(office)) if is_admin && !office.is_filled => {
                 Reply::not_now(cx.filling())
             }
             (Question::Holders(keys), Some(office)) if is_admin => {
                 // Without the worker's upload, a spend may be among the records that were lost.
-                let at_most = |it: Holder| match book.has_upload(it.worker, office.round) {
+                let at_most = |it: Holder| match book.has_upload(it.worker, office.round, view) {
                     true => it,
                     false => Holder { claim: Claim::Spent, ..it },
                 };
@@ -127,6 +127,8 @@ impl Coordinator {
         let mut listed = batch.upload.iter().flat_map(|it| it.workers.iter().flatten());
         if let Some((_, done)) = self.answered.get(&worker).filter(|it| it.0 == number) {
             return Reply::hint(Answer::Done(done.clone()));
+        } else if batch.tickets.is_some_and(|it| it > cx.view.tickets_of(worker).count()) {
+            return Reply::not_now(Delay::Roster);
         } else if !office.is_filled {
             return Reply::not_now(cx.filling());
         } else if batch.turn != turn {
@@ -201,7 +203,7 @@ fn is_within_limits(question: &Question) -> bool {
     };
     match question {
         Question::Keys(Batch { frees, upload, holds, spends, .. }) => {
-            let uploaded = upload.as_ref().map_or(0, |it| it.keys.len());
+            let uploaded = upload.as_ref().map_or(0, |it| it.keys.len() + it.unstarted.len());
             frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends)
         }
         Question::Holders(keys) => fit(keys),

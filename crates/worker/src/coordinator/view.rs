@@ -2,7 +2,7 @@
 
 use sealrun_protocol::{
     Address, KeyName,
-    coordinator::{Enrolment, Namer, Round},
+    coordinator::{Enrolment, Namer, Round, Uploader},
     fleet::{Fact, FactId, Kind, Origin, Party, Roster},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,6 +67,11 @@ impl View {
             }
         }
         Some(view)
+    }
+
+    pub fn tickets_of(&self, worker: Address) -> impl Iterator<Item = Uploader> {
+        let own = self.workers.iter().filter(move |(_, it)| it.address() == Some(worker));
+        own.map(move |(&ticket, _)| Uploader { ticket, worker })
     }
 
     pub fn enrolments(&self) -> impl Iterator<Item = Enrolment> {

@@ -5,7 +5,7 @@ use sealrun_link::{Lane, Link, LinkConfig};
 use sealrun_protocol::{
     Identity, Now, Rng,
     coordinator::{Answer, Batch, Call, Delay, Question},
-    fleet::Roster,
+    fleet::{Kind, Roster},
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -22,12 +22,14 @@ pub async fn greet_coordinator(
 ) -> bool {
     let host = roster.coordinators_address().filter(|&host| host != worker.address());
     let Some(((appointment, _), host)) = roster.appointment().zip(host) else { return true };
+    let own = roster.parties(Kind::Worker).filter(|(_, it)| it.address() == Some(worker.address()));
+    let greeting = Batch { tickets: Some(own.count()), ..Batch::default() };
     let link = Link::connect(relays.clone(), worker.clone(), None, Lane::Control);
     let mut line = Line::new(worker, host, Rng::system());
     let greet = async {
         loop {
-            // Without the worker's turn it changes nothing. A stranger's has the host read the roster.
-            let question = Question::Keys(Batch::default());
+            // Without the worker's turn it changes nothing.
+            let question = Question::Keys(greeting.clone());
             line.call(Call { number: Rng::system().u64(), appointment, question });
             if answer(&mut line, &link).await != Answer::NotNow(Delay::Roster) {
                 return;

@@ -244,7 +244,9 @@ impl State {
                 Some(Record::Mailbox(Note::Key(of, *self.filings.keys.get(&of)?)))
             }
             Subject::Fleet(subject) => self.fleet.current(subject).map(Record::Fleet),
-            Subject::Doubt(key) => Some(Record::Claims(claims::Record::Doubt(key))),
+            Subject::Doubt(key) => {
+                Some(Record::Claims(claims::Record::Doubt(key, *self.claims.doubts.get(&key)?)))
+            }
             Subject::Rival(job) => {
                 self.jobs.get(&job).filter(|known| !known.phase.is_final())?;
                 Some(Record::Claims(claims::Record::Rival(job, *self.claims.rivals.get(&job)?)))
@@ -465,7 +467,7 @@ impl Subject {
             Record::Grant(grant) => Some(Self::Grant(grant.id)),
             Record::Mailbox(Note::Key(reader, _)) => Some(Self::MailboxKey(*reader)),
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
-            Record::Claims(claims::Record::Doubt(key)) => Some(Self::Doubt(*key)),
+            Record::Claims(claims::Record::Doubt(key, _)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
             Record::Claims(claims::Record::LeftCancel(job, Some(_))) => {

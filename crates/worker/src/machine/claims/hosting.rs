@@ -29,8 +29,7 @@ impl<D: Disk> Worker<D> {
 
     /// What the journal has lost may be the very record that made this worker a coordinator's host.
     pub(in crate::machine) fn doubt_books(&mut self) -> Result {
-        let own = self.config.fleet.as_ref().map(|membership| membership.fleet);
-        let fleets = BTreeSet::from_iter(self.state.books.keys().copied().chain(own));
+        let fleets = BTreeSet::from_iter(self.state.books.keys().copied().chain(self.own_fleet()));
         let gap = |fleet| Record::Coordinator(fleet, coordinator::Record::Gap(true));
         fleets.into_iter().try_for_each(|fleet| self.record(gap(fleet)))
     }

@@ -10,7 +10,7 @@ pub use requests::Ruling;
 
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
 use crate::{
-    claimant::{Claimant, Draft, Event, Ledger, Wait},
+    claimant::{Claimant, Draft, Event, Ledger, Usage, Wait},
     coordinator::{Coordinator, View},
     state::{claims, ledger::KeyHome, record::Record},
 };
@@ -91,7 +91,7 @@ impl Claims {
 impl<D: Disk> Worker<D> {
     /// Follows the settings into and out of a fleet.
     pub(super) fn join_claims(&mut self) -> Result {
-        let fleet = self.config.fleet.as_ref().map(|membership| membership.fleet);
+        let fleet = self.own_fleet();
         if self.claims.as_ref().map(|claims| claims.fleet) != fleet {
             let new = fleet.map(|fleet| self.new_claims(fleet));
             let old = mem::replace(&mut self.claims, new.map(Box::new));
@@ -163,6 +163,10 @@ impl<D: Disk> Worker<D> {
 
     /// The job is about to end without having started, so its key may go to another worker.
     pub(super) fn free_claim(&mut self, job: JobId) -> Result {
+        if let Some(key) = self.key_left_in_doubt(job)? {
+            // The ledger now keeps it from starting here.
+            self.record(Record::Claims(claims::Record::Settled(key)))?;
+        }
         if self.config.fleet.is_none() || self.state.jobs[&job].key_scope.is_none() {
             return Ok(());
         }
@@ -197,7 +201,9 @@ impl<D: Disk> Worker<D> {
 
     /// By the coordinator's roster, or by this worker's.
     fn roster_veto(&mut self, job: JobId) -> Result<Option<&'static str>> {
-        if self.consumes(job) && self.is_claimed_in_former_fleet(job)? {
+        if self.consumes(job)
+            && (self.is_claimed_in_former_fleet(job)? || self.key_left_in_doubt(job)?.is_some())
+        {
             return Ok(Some(LEFT));
         }
         let is_claimed = self.claims.is_some() && self.consumes(job);
@@ -213,6 +219,19 @@ impl<D: Disk> Worker<D> {
         })
     }
 
+    /// The job's key, if the worker left a fleet while it was asking for that.
+    fn key_left_in_doubt(&mut self, job: JobId) -> Result<Option<Family>> {
+        let own = self.own_fleet();
+        if self.state.fleet.fleets().all(|(fleet, _)| Some(fleet) == own) {
+            return Ok(None);
+        }
+        Ok(self.shared_family(job)?.filter(|&key| self.state.claims.is_left_in_doubt(key, own)))
+    }
+
+    fn own_fleet(&self) -> Option<Address> {
+        self.config.fleet.as_ref().map(|membership| membership.fleet)
+    }
+
     /// Such a worker can no longer read who the coordinator is.
     fn is_left_out(&self) -> bool {
         self.roster().is_some_and(|roster| roster.is_left_out())
@@ -224,7 +243,9 @@ impl<D: Disk> Worker<D> {
 
     fn new_claims(&mut self, fleet: Address) -> Claims {
         self.state.books.entry(fleet).or_default();
-        let doubts = &self.state.claims.doubts;
+        let saved = &self.state.claims;
+        let doubts = saved.doubts.keys().filter(|&&it| !saved.is_left_in_doubt(it, Some(fleet)));
+        let doubts = BTreeSet::from_iter(doubts.copied());
         let mut claims = Claims {
             fleet,
             view: None,
@@ -234,7 +255,7 @@ impl<D: Disk> Worker<D> {
             withheld: BTreeSet::new(),
             withheld_jobs: BTreeSet::new(),
         };
-        for &key in doubts {
+        for key in doubts {
             self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
         }
         claims
@@ -278,9 +299,9 @@ impl<D: Disk> Worker<D> {
     }
 
     fn doubt(&mut self, key: Family) -> Result {
-        match self.state.claims.doubts.contains(&key) {
+        match self.state.claims.doubts.contains_key(&key) {
             true => Ok(()),
-            false => self.record(Record::Claims(claims::Record::Doubt(key))),
+            false => self.record(Record::Claims(claims::Record::Doubt(key, self.own_fleet()))),
         }
     }
 
@@ -294,7 +315,8 @@ impl<D: Disk> Worker<D> {
             self.claims().withheld_jobs.remove(&job);
             self.publish_outcome(job);
         }
-        match self.claims().parked.contains(key) {
+        let is_left = self.state.claims.is_left_in_doubt(key, self.own_fleet());
+        match is_left || self.claims().parked.contains(key) {
             true => Ok(()),
             false => self.record(Record::Claims(claims::Record::Settled(key))),
         }
@@ -359,16 +381,12 @@ impl<D: Disk> Ledger for Worker<D> {
         all.into_iter().map(|(_, key)| key).collect()
     }
 
-    fn has(&mut self, key: Family) -> Result<bool> {
-        self.holds(key)
-    }
-
-    fn knows(&self, key: Family) -> bool {
-        !self.state.keys.of_family(key).is_empty()
+    fn usage(&mut self, key: Family) -> Result<Usage> {
+        self.usage_of(key)
     }
 
     fn has_forgotten(&self) -> bool {
-        self.state.forgot_ms.is_some()
+        self.state.forgot_ms.is_some() && !self.may_have_lost_keys()
     }
 
     fn is_unfinished(&self, job: JobId) -> bool {

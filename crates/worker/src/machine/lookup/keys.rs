@@ -5,6 +5,7 @@
 
 use super::work::Work;
 use crate::{
+    claimant::Usage,
     machine::{Result, Worker, commits::Step, sessions::Caller},
     state::{
         Phase,
@@ -90,8 +91,9 @@ impl<D: Disk> Worker<D> {
         Ok(None)
     }
 
-    /// Whether a job here has consumed what this key names, or may yet.
-    pub(in crate::machine) fn holds(&mut self, key: Family) -> Result<bool> {
+    /// Another task's job may have the same key, and says nothing of what that names.
+    pub(in crate::machine) fn usage_of(&mut self, key: Family) -> Result<Usage> {
+        let mut usage = Usage::Unknown;
         for entry in self.state.keys.of_family(key) {
             // Most need only their outcome read.
             let used = match (entry.home, entry.scope) {
@@ -108,10 +110,11 @@ impl<D: Disk> Worker<D> {
                 _ => used.and_then(|used| used.expired?.started),
             };
             if started != Some(false) {
-                return Ok(true);
+                return Ok(Usage::Consumed);
             }
+            usage = Usage::Unstarted;
         }
-        Ok(false)
+        Ok(usage)
     }
 
     /// The job's key, if that names something consumed.
