@@ -112,10 +112,10 @@ impl Replicator {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
         let is_due = lacking > 0;
         let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
-        let offers =
-            Vec::from_iter(self.mirrors.iter().map(|mirror| {
-                self.offer(blob, mirror, self.urgency(blob, mirror, &chosen, is_due)?)
-            }));
+        let offers = Vec::from_iter(self.mirrors.iter().map(|mirror| {
+            let urgency = self.urgency(blob, mirror, &chosen, is_due)?;
+            self.offer(blob, mirror, urgency, |it| it.is_source(now))
+        }));
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
         match lacking {
             0 => self.short.remove(&blob),
@@ -156,13 +156,19 @@ impl Replicator {
         }
     }
 
-    /// What the other mirrors that are well could give this one.
-    fn offer(&self, blob: BlobId, to: &Mirror, urgency: Urgency) -> Option<Offer> {
+    /// What the other mirrors that count as well could give this one.
+    fn offer(
+        &self,
+        blob: BlobId,
+        to: &Mirror,
+        urgency: Urgency,
+        is_well: impl Fn(&Mirror) -> bool,
+    ) -> Option<Offer> {
         let labs_own = self.labs_own.as_ref()?;
         let is_trusted =
             |it: &Mirror| labs_own.contains(&it.address) || !labs_own.contains(&to.address);
         let others = self.mirrors.iter().filter(|it| it.address != to.address && is_trusted(it));
-        let well = others.filter(|it| it.health < Health::Failing && it.pieces_of(blob) > 0);
+        let well = others.filter(|it| is_well(it) && it.pieces_of(blob) > 0);
         let mut sources = Vec::from_iter(well);
         sources.sort_by_key(|it| Reverse(it.pieces_of(blob)));
         sources.truncate(MAX_SOURCES);
@@ -172,7 +178,9 @@ impl Replicator {
 
     /// Whether it is down, and another member could fetch most of what it is known to have.
     fn is_replaceable(&self, blob: BlobId, mirror: &Mirror) -> bool {
-        let offer = mirror.is_down.then(|| self.offer(blob, mirror, Urgency::Awaited)).flatten();
+        let is_well = |it: &Mirror| it.health < Health::Failing;
+        let offer =
+            mirror.is_down.then(|| self.offer(blob, mirror, Urgency::Awaited, is_well)).flatten();
         offer.is_some_and(|offer| {
             let mut alone: Pieces = mirror.copies.get(&blob).cloned().unwrap_or_default();
             subtract(&mut alone, &offer.pieces);

@@ -12,7 +12,7 @@ use crate::{
         Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention, Urgency,
     },
 };
-use sealrun_protocol::{Address, BlobId};
+use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -21,6 +21,9 @@ use std::{
 
 /// How far beyond its window a mirror may lag and still share in what another gets.
 const LAG_PIECES: usize = 192;
+/// A node that has just started cannot find the mirrors on its peers yet. Meanwhile the uplink would
+/// carry all that could have been fetched from them.
+const SOURCE_GRACE: Duration = Duration::from_secs(1);
 /// How long after the quickest member it may answer, before it has each of these healths. A busy
 /// relay holds back the pieces for all other nodes alike, so the second is long.
 const LAGS: [(Health, Duration); 3] = [
@@ -59,6 +62,7 @@ pub(super) struct Mirror {
     pub health: Health,
     /// The relay says so, by its list or by not finding it.
     pub is_down: bool,
+    pub went_down_at: Duration,
     /// A stamp that another member has answered while this one has not, and since when.
     pub behind: Option<(u64, Duration)>,
     /// What it lacks of the blobs that it is chosen for, and is yet to be sent. No set is empty.
@@ -87,6 +91,7 @@ impl Mirror {
             absent: false,
             health: Health::Well,
             is_down: false,
+            went_down_at: now,
             behind: None,
             copies: BTreeMap::new(),
             latest_stamp: 0,
@@ -198,8 +203,13 @@ impl Mirror {
                 unsent.remove(piece..piece + 1);
             }
         }
-        // A job's few missing pieces come sooner from here, with no check of the policy.
-        let least = if tracked.is_awaited { FEW_PIECES + 1 } else { 1 };
+        // A job's last few pieces come sooner from here, with no check of the policy. So does one
+        // lost run. A longer gap is fetched while the rest is sent.
+        let least = match (tracked.is_awaited, count(&unsent) > 2 * FEW_PIECES) {
+            (true, false) => FEW_PIECES + 1,
+            (true, true) => RUN_PIECES as usize + 1,
+            (false, _) => 1,
+        };
         match offer {
             Some(offer) => {
                 let fetched = self.fetches.assign(item.blob, &unsent, offer, least);
@@ -244,7 +254,9 @@ impl Mirror {
     /// Returns whether its health has changed.
     pub fn judge(&mut self, is_up: bool, now: Duration) -> bool {
         let lag = self.lag(now);
-        self.is_down = self.absent || !is_up;
+        if !std::mem::replace(&mut self.is_down, self.absent || !is_up) {
+            self.went_down_at = now;
+        }
         let by_lag = LAGS.iter().rev().find(|it| lag >= it.1).map_or(Health::Well, |it| it.0);
         let health = match by_lag {
             _ if self.is_down => by_lag.max(Health::Failing),
@@ -252,6 +264,11 @@ impl Mirror {
             health => health,
         };
         std::mem::replace(&mut self.health, health) != health
+    }
+
+    /// Whether another mirror may be told to fetch from it.
+    pub fn is_source(&self, now: Duration) -> bool {
+        self.health < Health::Failing || self.is_down && now < self.went_down_at + SOURCE_GRACE
     }
 
     /// When its health may next get worse, if nothing arrives.

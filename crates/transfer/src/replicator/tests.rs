@@ -292,6 +292,44 @@ fn a_labs_own_mirror_fetches_only_from_another_of_the_labs() {
     }
 }
 
+/// A job waits for a blob, of which mirrors 0 and 1 have so many pieces. Mirror 2 is down.
+fn uneven_holders(held: [u32; 2], now: Duration) -> Replicator {
+    let mut replicator = replicator();
+    replicator.set_labs_own(Vec::new());
+    replicator.track(BLOB, COUNT, true, now);
+    replicator.set_local(BLOB, pieces(0..COUNT));
+    replicator.handle_absent(Address([2; 32]));
+    for (mirror, held) in (0..).zip(held) {
+        replicator.handle_report(Address([mirror; 32]), &report(now, held), now);
+    }
+    replicator
+}
+
+fn first_piece_sent(replicator: &mut Replicator, now: Duration) -> Option<u32> {
+    std::iter::from_fn(|| replicator.poll_step(now)).find_map(|step| match step {
+        Step::Write { run, .. } => Some(run.start),
+        Step::Probe(_) => None,
+    })
+}
+
+#[test]
+fn a_source_that_the_relay_misses_for_a_moment_is_waited_for() {
+    let second = Duration::from_secs(1);
+    let mut replicator = uneven_holders([500, COUNT], 5 * second);
+    replicator.handle_absent(Address([1; 32]));
+    assert_eq!(first_piece_sent(&mut replicator, 5 * second), None);
+    replicator.handle_report(Address([0; 32]), &report(6 * second, 500), 6 * second);
+    assert_eq!(first_piece_sent(&mut replicator, 6 * second), Some(500));
+}
+
+#[test]
+fn a_short_gap_is_fetched_unless_the_job_waits_for_nothing_else() {
+    let now = Duration::from_secs(1);
+    assert_eq!(first_piece_sent(&mut uneven_holders([500, 540], now), now), Some(540));
+    let mut nearly_done = uneven_holders([COUNT - 40, COUNT], now);
+    assert_eq!(first_piece_sent(&mut nearly_done, now), Some(COUNT - 40));
+}
+
 #[test]
 fn what_a_mirror_cannot_fetch_is_sent_to_it() {
     let ((mut replicator, _), now) = (after_a_move(&[]), Duration::from_secs(2));
