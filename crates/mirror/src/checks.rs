@@ -1,8 +1,8 @@
 //! Finds a worker's newest policy, anew for each read.
 //!
 //! A change is confirmed once a majority of the members holds it, so any majority that answers
-//! after the read has arrived knows of it. Nothing is leased or cached, nothing is sent while nobody
-//! reads, and the worker is not asked, since it may be a fenced copy.
+//! after the read has arrived knows of it. Nothing is leased or cached, and the worker is not
+//! asked, since it may be a fenced copy.
 
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng,
@@ -36,6 +36,8 @@ pub struct Checked {
     pub policy: Policy,
     /// The earliest [`Word::undeleted_since`] of the members that have that policy.
     pub undeleted_since: Option<u64>,
+    /// The worker has begun no epoch without that policy's members.
+    pub settles_absence: bool,
 }
 
 /// What this mirror's operator and the relay's host have given up for good.
@@ -54,6 +56,8 @@ struct Check<R> {
     /// The relay's list, as given after the read arrived.
     listed: Option<Arc<[Listed]>>,
     has_asked_for_list: bool,
+    /// A majority will not do unless it also [settles the absence](Self::settles_absence).
+    is_after_absence: bool,
     began_at: Duration,
     retry_at: Duration,
 }
@@ -84,7 +88,14 @@ impl<R> Checks<R> {
     }
 
     /// `own` is this mirror's word on its own [question](Self::question).
-    pub fn begin(&mut self, read: R, policy: Policy, own: Word, now: Duration) {
+    pub fn begin(
+        &mut self,
+        read: R,
+        policy: Policy,
+        own: Word,
+        is_after_absence: bool,
+        now: Duration,
+    ) {
         if self.open.len() >= MAX_CHECKS {
             return;
         }
@@ -97,10 +108,16 @@ impl<R> Checks<R> {
             asked: BTreeSet::new(),
             listed: None,
             has_asked_for_list: false,
+            is_after_absence,
             began_at: now,
             retry_at: now + FIRST_RETRY,
         };
         self.advance(check);
+    }
+
+    /// Drops every check that is under way. Readers ask again.
+    pub fn abandon(&mut self) {
+        self.open.clear();
     }
 
     /// Takes another mirror's [`Message::Word`], and its data.
@@ -166,8 +183,11 @@ impl<R> Checks<R> {
     /// Ends the check, or asks whoever it still needs.
     fn advance(&mut self, mut check: Check<R>) {
         if let Some(is_current) = check.verdict(&self.losses) {
-            let checked =
-                Checked { undeleted_since: check.undeleted_since(), policy: check.policy };
+            let checked = Checked {
+                undeleted_since: check.undeleted_since(),
+                settles_absence: check.settles_absence(&self.losses),
+                policy: check.policy,
+            };
             return self.verdicts.push_back((check.read, is_current.then_some(checked)));
         }
         let is_wide = check.is_wide(&self.losses);
@@ -204,11 +224,23 @@ impl<R> Check<R> {
             let agreeing = left.iter().filter(|seat| self.agrees(seat.0)).count();
             agreeing >= quorum::size(set.len()).min(left.len())
         };
-        if self.policy.members.iter().all(has_vouched) {
+        let is_settled = !self.is_after_absence || self.settles_absence(losses);
+        if is_settled && self.policy.members.iter().all(has_vouched) {
             return if self.is_wide(losses) { self.verdict_of_relay() } else { Some(true) };
         }
         // They know of a policy that they do not show, so this mirror is no longer a member.
         self.policy.seats().all(|seat| self.words.contains_key(&seat.0)).then_some(false)
+    }
+
+    /// Any single member may be the only one to know of a new epoch. So this takes the word of all,
+    /// or of one that has stayed.
+    fn settles_absence(&self, losses: &Losses) -> bool {
+        let word = |seat: &Seat| self.words.get(&seat.0);
+        let has_heard_all =
+            self.policy.seats().all(|seat| word(seat).is_some() || self.is_lost(seat, losses));
+        let has_one_stayed =
+            self.policy.seats().filter_map(word).any(|word| word.has_stayed == Some(true));
+        (has_heard_all || has_one_stayed) && self.words.keys().all(|mirror| self.agrees(*mirror))
     }
 
     /// The members alone will not do where the relay's other mirrors hold the roster, or where the

@@ -4,6 +4,7 @@
 //! [`Mirror`] is the state machine, with no I/O but its [`sealrun_storage::Disk`]. [`Host`] runs
 //! it on a folder and two links, inside a relay node or, with [`run`], by itself.
 
+mod absence;
 pub mod blobs;
 mod calls;
 pub mod census;

@@ -19,6 +19,7 @@ pub(crate) use doubt::has_gone_back;
 
 use crate::{
     Error, Settings, Stats,
+    absence::Absence,
     blobs::{Blobs, Gate},
     census::Census,
     checks::Checks,
@@ -73,6 +74,7 @@ pub struct Mirror<D> {
     restore: Option<u64>,
     memos: Memos,
     trust: Trust,
+    absence: Absence,
     stats: Stats,
     /// The tick and the store's uptime at opening.
     opened: (Duration, u64),
@@ -109,6 +111,7 @@ impl<D: Disk> Mirror<D> {
             restore: None,
             memos: Memos::default(),
             trust: Trust::default(),
+            absence: Absence::default(),
             space: Space::new(settings.clone(), &store)?,
             stats: Stats::default(),
             opened: (now.tick, store.index.uptime_ms),
@@ -120,6 +123,7 @@ impl<D: Disk> Mirror<D> {
             settings,
         };
         mirror.doubt_all_copies(now);
+        mirror.note_return();
         Ok(mirror)
     }
 
@@ -129,9 +133,11 @@ impl<D: Disk> Mirror<D> {
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
+        self.look_for_freeze(now);
         self.registers.handle_link(event, now);
         match event {
             LinkEvent::Up => {
+                self.note_return();
                 self.publish();
             }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,
@@ -141,7 +147,7 @@ impl<D: Disk> Mirror<D> {
         }
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
-        self.audits.handle_link(event);
+        self.audits.handle_link(event, now.tick);
         self.audit(now)?;
         self.serve_checked(now)
     }
@@ -174,6 +180,7 @@ impl<D: Disk> Mirror<D> {
 
     pub fn handle_timeout(&mut self, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
+        self.look_for_freeze(now);
         if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
             self.store.log.start_sync();
         }

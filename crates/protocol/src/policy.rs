@@ -197,6 +197,9 @@ pub struct Word {
     /// Its log has the `newest` policy, begins with this entry, and has no tombstone for the blob.
     #[n(4)]
     pub undeleted_since: Option<u64>,
+    /// It has been running and on the relay ever since it last knew itself to be a member.
+    #[n(5)]
+    pub has_stayed: Option<bool>,
 }
 
 impl Policy {

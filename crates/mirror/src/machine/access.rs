@@ -33,7 +33,7 @@ pub(super) enum Read {
     Download(Download),
     /// Another mirror's, for its survey.
     Copy(Address, Box<Ask>),
-    /// Nobody's: it shows whether this mirror's policy is the newest after a reboot.
+    /// Nobody's: it shows whether this mirror's policy is the newest after a reboot or an absence.
     Audit(Address),
     Backup {
         worker: Address,
@@ -81,7 +81,9 @@ impl<D: Disk> Mirror<D> {
         let parties = [self.identity.address(), worker];
         let question = self.checks.question(parties, &policy, claim, read.blob());
         let own = self.word(question, Some(&policy).filter(|it| !it.members.is_empty()))?;
-        self.checks.begin(read, policy, own, now.tick);
+        let is_after_absence =
+            matches!(read, Read::Search(..) | Read::Audit(_)) && self.was_away_from(worker);
+        self.checks.begin(read, policy, own, is_after_absence, now.tick);
         Ok(())
     }
 
@@ -113,6 +115,10 @@ impl<D: Disk> Mirror<D> {
                 .is_some_and(|(it, own)| own.version >= it.policy.version)
             {
                 self.pass_audit(read.worker())?;
+            }
+            let address = self.identity.address();
+            if checked.as_ref().is_some_and(|it| it.settles_absence && it.policy.names(address)) {
+                self.absence.settle(read.worker());
             }
             let own = own.filter(|it| !it.rules.are_unknown);
             let checked = checked.filter(|it| !it.policy.rules.are_unknown);
@@ -273,7 +279,11 @@ impl<D: Disk> Mirror<D> {
         };
         let blob = question.blob.filter(|_| held.is_some_and(|it| it.version == newest));
         let undeleted_since = blob.and_then(|blob| self.undeleted_since(question.worker, blob));
-        Ok(Word { question, newest, is_lost, objects, undeleted_since })
+        let has_stayed = held.is_some_and(|it| it.names(self.identity.address()))
+            && !is_lost
+            && !self.was_away_from(question.worker);
+        let has_stayed = has_stayed.then_some(true);
+        Ok(Word { question, newest, is_lost, objects, undeleted_since, has_stayed })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! So its word on a worker's policy does not count until a check has heard every other member. Such
 //! checks are made unasked, or a node that fails weeks later would strand the results of a worker
-//! that has been off since.
+//! that has been off since. The same checks settle an [absence](crate::absence).
 
 use super::{Mirror, access::Read, has_gone_back};
 use crate::{
@@ -17,6 +17,8 @@ use std::{collections::BTreeSet, time::Duration};
 const BATCH: usize = 256;
 /// Longer than a check lasts.
 const FIRST_PAUSE: Duration = Duration::from_secs(6);
+/// A node that has just started has no links to its peers yet.
+const AFTER_LOGIN: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -29,12 +31,16 @@ pub(super) struct Audits {
     due_at: Option<Duration>,
     /// How many nodes the relay last listed as up.
     nodes_up: usize,
+    logged_in_at: Duration,
 }
 
 impl Audits {
-    pub fn handle_link(&mut self, event: &LinkEvent) {
+    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
         let is_hopeful = match event {
-            LinkEvent::Up => true,
+            LinkEvent::Up => {
+                self.logged_in_at = now;
+                true
+            }
             LinkEvent::Mirrors(list) => {
                 let up = list.iter().filter(|node| node.up).count();
                 std::mem::replace(&mut self.nodes_up, up) < up
@@ -42,8 +48,12 @@ impl Audits {
             _ => false,
         };
         if is_hopeful {
-            (self.passes, self.due_at) = (0, Some(Duration::ZERO));
+            self.hasten();
         }
+    }
+
+    fn hasten(&mut self) {
+        (self.passes, self.due_at) = (0, Some(Duration::ZERO));
     }
 }
 
@@ -54,6 +64,23 @@ impl<D: Disk> Mirror<D> {
             .filter(|(_, log)| ![None, log.level_since, log.audited_since].contains(&self.restore));
         let unproven = doubted.filter(|(_, log)| !has_gone_back(self.restore, log.level_since));
         self.audits.unproven = unproven.map(|(&worker, _)| worker).collect();
+    }
+
+    pub(super) fn look_for_freeze(&mut self, now: Now) {
+        if self.absence.has_thawed(self.maintenance_at, now.tick) {
+            self.note_return();
+            self.audits.hasten();
+        }
+    }
+
+    pub(super) fn was_away_from(&self, worker: Address) -> bool {
+        self.absence.unsettled().contains(&worker)
+    }
+
+    pub(super) fn note_return(&mut self) {
+        self.absence.handle_return(self.store.index.workers.keys().copied());
+        // Their answers may be older than the absence.
+        self.checks.abandon();
     }
 
     /// It is stored, since a mere restart casts no new doubt. A full disk costs another audit then.
@@ -69,11 +96,14 @@ impl<D: Disk> Mirror<D> {
     /// Maintenance wakes the mirror often enough for this.
     pub(super) fn audit(&mut self, now: Now) -> Result<(), Error> {
         let audits = &mut self.audits;
-        if audits.unproven.is_empty() || audits.due_at.is_none_or(|at| now.tick < at) {
+        let unsettled = self.absence.unsettled();
+        let can_settle = !unsettled.is_empty() && now.tick >= audits.logged_in_at + AFTER_LOGIN;
+        let is_idle = audits.unproven.is_empty() && !can_settle;
+        if is_idle || audits.due_at.is_none_or(|at| now.tick < at) {
             return Ok(());
         }
         if audits.queue.is_empty() {
-            audits.queue.extend(&audits.unproven);
+            audits.queue.extend(audits.unproven.union(unsettled));
             audits.passes = audits.passes.saturating_add(1);
         }
         let batch = audits.queue.split_off(audits.queue.len().saturating_sub(BATCH));
@@ -82,11 +112,16 @@ impl<D: Disk> Mirror<D> {
         for worker in batch {
             let is_doubted =
                 self.store.worker(&worker).is_some_and(|it| it.level_since != self.restore);
+            if !is_doubted {
+                self.audits.unproven.remove(&worker);
+            }
+            let is_due = self.audits.unproven.contains(&worker) || self.was_away_from(worker);
             // Registers and left items are logs too, and have no policy.
-            if is_doubted && self.held_policy(worker)?.is_some() {
+            if is_due && self.held_policy(worker)?.is_some() {
                 self.handle_read(Read::Audit(worker), now)?;
             } else {
                 self.audits.unproven.remove(&worker);
+                self.absence.settle(worker);
             }
         }
         Ok(())

@@ -125,6 +125,7 @@ impl<D: Disk> Mirror<D> {
         let state = context.state(short_of_space || is_full, blob_room);
         if matches!(answer, Answer::Appended(end) if end.term == state.ballot.term) {
             self.trust.note_writer(caller);
+            self.absence.settle(caller);
         }
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);

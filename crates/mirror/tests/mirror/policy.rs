@@ -350,16 +350,22 @@ fn an_earlier_word_does_not_answer_a_later_read() {
 
 #[test]
 fn mirrors_say_nothing_to_each_other_unless_there_is_something_to_serve() {
+    let to_mirrors =
+        |it: &Datagram| matches!(Envelope::decode(&it.to[0].1), Ok(Envelope::Policy(_)));
     let mut cluster = Cluster::new();
     cluster.deliver(2, LinkEvent::Up);
+    let rig = &mut cluster.rigs[2];
+    rig.now.tick += Duration::from_secs(1);
+    rig.mirror.handle_timeout(rig.now).unwrap();
+    cluster.run(2);
+    // A login costs a question to each other member, and its answer.
+    assert_eq!(cluster.datagrams.drain(..).filter(to_mirrors).count(), 4);
     cluster.rigs[2].pass(Duration::from_secs(600)).unwrap();
     cluster.search(2, 2);
     assert_eq!(cluster.run(2).len(), 1, "the end of the search");
     let rig = &mut cluster.rigs[2];
     rig.callers[USER] = Caller::new(9, rig.mirror.identity().public());
     assert!(!cluster.serves_backup(2));
-    let to_mirrors =
-        |it: &Datagram| matches!(Envelope::decode(&it.to[0].1), Ok(Envelope::Policy(_)));
     assert!(!cluster.datagrams.iter().any(to_mirrors));
 }
 

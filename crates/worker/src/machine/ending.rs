@@ -24,6 +24,7 @@ use std::mem;
 pub const REVOKED: &str = "its user's grant was revoked before it started";
 
 const MAY_HAVE_RUN: &str = "a mirror was lost, so the worker cannot tell whether the job ran";
+const AFTER_GAP: &str = "signed after a gap: a lost mirror may hold an earlier outcome of this job";
 const MISSPELT: &str = "another job may have this key with other zeros, and that one is left alone";
 
 impl<D: Disk> Worker<D> {
@@ -152,7 +153,7 @@ impl<D: Disk> Worker<D> {
         self.forget_sources(job);
         let active = self.scheduler.remove(job);
         let may_have_run = active.is_from_last_epoch && self.may_have_lost_keys();
-        let outcome = match may_have_run && outcome.started == Some(false) {
+        let mut outcome = match may_have_run && outcome.started == Some(false) {
             true => {
                 let note = format!("{MAY_HAVE_RUN}; {}", outcome.note);
                 let definition = Some(active.definition());
@@ -160,6 +161,11 @@ impl<D: Disk> Worker<D> {
             }
             false => outcome,
         };
+        // A held job starts only once its owner has ruled the gap out.
+        if may_have_run || active.spans_gap && !active.is_from_last_epoch {
+            outcome.note += if outcome.note.is_empty() { "" } else { "; " };
+            outcome.note += AFTER_GAP;
+        }
         self.space.set_promise(job, Default::default());
         self.uploads.note_change();
         if let Some(Payload::Inline(bytes)) =

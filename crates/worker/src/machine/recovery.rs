@@ -130,6 +130,7 @@ impl<D: Disk> Worker<D> {
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
+        self.scheduler.job_mut(job).spans_gap = !same_epoch && self.may_have_lost_keys();
         if let Some(outcome) = held {
             return self.end_packed(job, outcome).map(|()| None);
         }

@@ -1,4 +1,4 @@
-//! Nodes that return with their disks, after their host has forgotten them.
+//! Nodes that return with their disks, after they were forgotten or declared dead.
 
 use super::{HOUR, WORKER, witnesses::SECOND};
 use crate::{
@@ -36,6 +36,60 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
 }
 
 #[test]
+fn forgotten_nodes_that_thaw_serve_no_outcome() -> Result<(), Violation> {
+    let mut story = Story::with_deposits()?;
+    let world = &mut story.world;
+    world.epoch_may_change = true;
+    // Otherwise the news would be waiting for them on their links.
+    world.stop(Who::Node(2), Stop::Kill);
+    for gone in [0, 1] {
+        world[Who::Node(gone)].paused_until = world.now + HOUR;
+    }
+    world.run_for(10 * SECOND)?;
+    [0, 1].into_iter().for_each(|gone| world.forget(2, gone));
+    world.install(0, Site::empty());
+    world.switch_on(WORKER);
+    assert!(!story.are_replaced_outcomes_served()?);
+    Ok(())
+}
+
+/// Their nodes are in good standing, since they hear from the third.
+#[test]
+fn mirrors_that_were_declared_dead_serve_no_outcome() -> Result<(), Violation> {
+    let mut story = Story::with_deposits()?;
+    let world = &mut story.world;
+    world.epoch_may_change = true;
+    for gone in [0, 1] {
+        world.stop(Who::Node(gone), Stop::Kill);
+        world[Who::Node(gone)].paused_until = world.now + HOUR;
+    }
+    world.switch_on(WORKER);
+    world.run_for(30 * SECOND)?;
+    for gone in [0, 1] {
+        world.declare_dead(0, world.nodes[gone].address);
+    }
+    world.run_for(30 * SECOND)?;
+    world.switch_off(WORKER);
+    [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
+    assert!(!story.are_replaced_outcomes_served()?);
+    Ok(())
+}
+
+/// Nobody reads while the third is still there.
+#[test]
+fn nodes_that_were_once_frozen_serve_outcomes_without_the_third() -> Result<(), Violation> {
+    let mut story = Story::with_deposits()?;
+    let world = &mut story.world;
+    for node in [0, 1] {
+        world[Who::Node(node)].paused_until = world.now + 30 * SECOND;
+    }
+    world.run_for(60 * SECOND)?;
+    world.switch_off(Who::Node(2));
+    assert!(story.are_outcomes_served()?);
+    Ok(())
+}
+
+#[test]
 fn nodes_that_restart_in_turn_serve_outcomes_while_a_third_is_down() -> Result<(), Violation> {
     let mut story = Story::with_deposits()?;
     story.world.switch_off(Who::Node(2));
@@ -60,6 +114,16 @@ impl Story {
         (0..CLIENTS).for_each(|client| story.world.switch_off(Who::Client(client)));
         assert!(story.are_outcomes_served()?);
         Ok(story)
+    }
+
+    /// The first two nodes are back once the worker has begun an epoch, and it and the third are off.
+    fn are_replaced_outcomes_served(&mut self) -> Result<bool, Violation> {
+        let world = &mut self.world;
+        world.run_for(30 * SECOND)?;
+        assert!(world.report.counts.contains_key("state: a new epoch"));
+        [WORKER, Who::Node(2)].into_iter().for_each(|who| world.switch_off(who));
+        [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
+        self.are_outcomes_served()
     }
 
     fn are_outcomes_served(&mut self) -> Result<bool, Violation> {
