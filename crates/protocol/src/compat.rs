@@ -52,6 +52,7 @@ pub fn known<'b, T: Decode<'b, ()>>(decoder: &mut Decoder<'b>) -> Result<Option<
 }
 
 /// For `decode_with`, where a type's default stands for every variant that is still to come.
+/// An optional `index_only` enum needs it too, since the derived decoder would skip the next field.
 pub fn or_default<'b, C, T: Decode<'b, ()> + Default>(
     decoder: &mut Decoder<'b>,
     _: &mut C,

@@ -51,7 +51,7 @@ pub struct Request {
     /// The jobs whose files it takes as inputs, if any.
     #[n(13)]
     pub sources: Option<Vec<Source>>,
-    #[n(14)]
+    #[cbor(n(14), decode_with = "compat::or_default")]
     pub key_status: Option<KeyStatus>,
 }
 
@@ -164,7 +164,7 @@ pub struct Outcome {
     /// The digest of the task's definition that it was started under.
     #[n(5)]
     pub definition: Option<Hash>,
-    #[n(6)]
+    #[cbor(n(6), decode_with = "compat::or_default")]
     pub key_scope: Option<KeyScope>,
     /// Only beside a blob.
     #[n(7)]
@@ -251,7 +251,7 @@ pub struct Summary {
     pub exit_code: Option<i32>,
     #[n(3)]
     pub outcome_digest: Hash,
-    #[n(4)]
+    #[cbor(n(4), decode_with = "compat::or_default")]
     pub key_scope: Option<KeyScope>,
     /// The outcome did not expire: every disk that had it was lost.
     #[n(5)]

@@ -5,7 +5,7 @@ use sealrun_protocol::{
     Address, Envelope, Hash, Identity, JobId, Label, Reader, Secret, codec,
     compat::{List, Unread, is_understood},
     fleet::{Fact, Roster},
-    job::{Reason, Statement, Verdict},
+    job::{Reason, Request, Statement, Verdict},
     left::{self, Letter, Wish},
     message::{ClientMessage, Wait, WorkerMessage},
     mirror::{MirrorCall, ToMirror},
@@ -92,6 +92,24 @@ fn a_verdict_that_cannot_be_read_in_full_says_that_the_job_may_have_run() {
         assert!(matches!(unread, Verdict::Unknown(_)), "{unread:?}");
     }
     assert_eq!(verdict((2, 29, "why")), Verdict::Refused(Reason::Other, "why".into()));
+}
+
+#[test]
+fn an_unknown_variant_in_an_optional_field_leaves_the_other_fields_in_place() {
+    let nonce = ByteVec::from(vec![0; 16]);
+    let params = BTreeMap::<u8, u8>::new();
+    let sent = (
+        WORKER, WORKER, &nonce, &nonce, 1, &nonce, "task", params, NULL, NULL, NULL, NULL, NULL,
+        NULL, 29,
+    );
+    assert!(!is_understood(&minicbor::to_vec(&sent).unwrap(), &read::<Request>(&sent)));
+
+    let outcome = (1, true, 0, "", NULL, NULL, 29, NULL, NULL, 7);
+    let verdict = read::<Statement>((JOB, 1, (1, outcome))).verdict;
+    assert!(matches!(&verdict, Verdict::Ended(it) if it.limit == Some(7)), "{verdict:?}");
+    let summary = (0, true, 0, Hash::of(b""), 29, true);
+    let verdict = read::<Statement>((JOB, 1, (6, summary))).verdict;
+    assert!(matches!(verdict, Verdict::Expired(it) if it.lost == Some(true)), "{verdict:?}");
 }
 
 #[test]
