@@ -1,51 +1,159 @@
-//! Who hosts a fleet's coordinator.
+//! Who hosts a fleet's coordinator, and what becomes of a log that forks when it is recovered.
 
-use crate::net::{HOUR_MS, Net, User};
-use sealrun_protocol::fleet::{EditError, Origin, Roster};
+use crate::net::{HOUR_MS, Net, User, terms};
+use sealrun_protocol::fleet::{Grant, Kind, Origin, Outcome, Refusal, Replica, Saved, Ticket};
 
-fn host(roster: &Roster) -> Option<(&str, Origin)> {
+fn host(user: &User) -> Option<(&str, Origin)> {
+    let roster = user.replica.roster();
     Some((&roster.coordinator()?.name, roster.appointment()?.1.origin))
 }
 
-fn enrol(net: &mut Net, admin: &mut User, name: &str) {
-    net.edit(admin, |edit| edit.enrol(name, HOUR_MS));
+fn awaited(user: &User) -> Vec<&str> {
+    let roster = user.replica.roster();
+    let names = roster.awaited().map(|id| &*roster.party(id).unwrap().name);
+    std::collections::BTreeSet::from_iter(names).into_iter().collect()
+}
+
+fn enrol(net: &mut Net, admin: &mut User, name: &str) -> Ticket {
+    net.edit(admin, |edit| edit.enrol(name, HOUR_MS))
+}
+
+/// Ada, the other administrator Bob, and the worker `seq`, who all know the same.
+fn lab(seed: u64) -> (Net, [User; 3]) {
+    let (mut net, mut ada) = Net::new(seed);
+    let (mut seq, mut bob) = (net.add_worker(&mut ada, "seq"), net.add_admin(&mut ada, "bob"));
+    [&mut bob, &mut seq].into_iter().for_each(|user| net.read(user));
+    (net, [ada, bob, seq])
+}
+
+/// The hub goes for good, the relay forgets everything, and this administrator recovers at `seq`.
+fn recover_blindly(net: &mut Net, admin: &mut User, seq: User) {
+    net.switch_off();
+    net.forget();
+    net.switch_on(seq);
+    net.edit(admin, |edit| edit.appoint_coordinator("seq", true));
 }
 
 #[test]
 fn no_ticket_makes_a_coordinator_that_gives_out_keys() {
-    let (mut net, mut ada) = Net::new(1);
-    enrol(&mut net, &mut ada, "seq");
-    enrol(&mut net, &mut ada, "seq2");
-    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Ticket)));
-    enrol(&mut net, &mut ada, "seq");
-    assert_eq!(host(ada.replica.roster()), Some(("seq", Origin::Ticket)));
+    let (mut net, mut ada) = Net::without_a_hub(1);
+    for name in ["seq", "seq2", "seq"] {
+        enrol(&mut net, &mut ada, name);
+        assert_eq!(host(&ada), Some(("seq", Origin::Ticket)));
+    }
     assert!(ada.replica.roster().coordinator().unwrap().is_live());
 }
 
 #[test]
-fn another_administrators_ticket_names_no_coordinator() {
-    let (mut net, mut ada) = Net::new(1);
+fn another_administrators_first_coordinator_waits_for_the_founder() {
+    let (mut net, mut ada) = Net::without_a_hub(1);
     let mut bob = net.add_admin(&mut ada, "bob");
-    enrol(&mut net, &mut bob, "seq");
-    assert_eq!(host(bob.replica.roster()), None);
-    let mut edit = bob.replica.edit(bob.identity.clone(), net.now).unwrap();
-    assert_eq!(edit.appoint_coordinator("seq", false), Err(EditError::NeedsFounder));
-    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", true));
-    assert_eq!(host(bob.replica.roster()), Some(("seq", Origin::Census)));
+    net.add_worker(&mut bob, "seq");
+    assert_eq!(host(&bob), None);
+    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", false));
+    assert_eq!((host(&bob), awaited(&bob)), (Some(("seq", Origin::Census)), vec!["ada"]));
 }
 
 #[test]
-fn a_recovery_outranks_the_moves_that_were_hidden_from_it() {
+fn a_recovery_outranks_the_moves_that_were_hidden_from_it_and_takes_in_their_entries() {
     for seed in 0..8 {
-        let (mut net, mut ada) = Net::new(seed);
-        ["a", "b", "c", "d"].into_iter().for_each(|name| enrol(&mut net, &mut ada, name));
-        let [mut moves, mut recovery] =
-            [(); 2].map(|()| ada.replica.edit(ada.identity.clone(), net.now).unwrap());
-        moves.appoint_coordinator("b", false).unwrap();
-        moves.appoint_coordinator("c", false).unwrap();
-        recovery.appoint_coordinator("d", true).unwrap();
-        let mut roster = recovery.roster().clone();
-        roster.merge(moves.roster().clone());
-        assert_eq!(host(&roster), Some(("d", Origin::Census)));
+        let (mut net, [mut ada, mut bob, seq]) = lab(seed);
+        let [cy, dee] = ["cy", "dee"].map(|name| net.add_admin(&mut ada, name));
+        net.edit(&mut ada, |edit| edit.revoke("dee"));
+        net.add_worker(&mut ada, "hidden");
+        net.edit(&mut ada, |edit| edit.appoint_coordinator("hidden", false));
+        recover_blindly(&mut net, &mut bob, seq);
+        assert_eq!(awaited(&bob), ["ada"]);
+
+        net.edit(&mut ada, |_| Ok(()));
+        net.read(&mut bob);
+        assert_eq!([host(&ada), host(&bob)], [Some(("seq", Origin::Census)); 2]);
+        assert!(bob.knows(&cy) && !bob.knows(&dee) && awaited(&bob).contains(&"cy"));
+        assert!(!awaited(&bob).contains(&"ada") && ada.replica.orphans().is_empty());
+        assert!(bob.replica.roster().present(Kind::Worker).any(|it| it.0.name == "hidden"));
     }
+}
+
+#[test]
+fn a_branch_of_many_pages_is_found_and_taken_in() {
+    let (mut net, [mut ada, mut bob, seq]) = lab(1);
+    let fill = |net: &mut Net, admin: &mut User, prefix| {
+        for group in (0..40).map(|it| format!("{prefix}{it}")) {
+            let grant = Grant { tasks: vec!["x".repeat(10_000)], ..Grant::of_all(&group) };
+            net.edit(admin, |edit| edit.allow(grant));
+        }
+    };
+    fill(&mut net, &mut ada, "a");
+    recover_blindly(&mut net, &mut bob, seq);
+    fill(&mut net, &mut bob, "b");
+    [&mut ada, &mut bob].into_iter().for_each(|user| net.read(user));
+    assert!(ada.replica.mark() == bob.replica.mark() && ada.grants("b39") && bob.grants("a39"));
+}
+
+#[test]
+fn a_ticket_whose_use_a_recovery_missed_lets_no_second_machine_in_and_stays_awaited() {
+    let (mut net, [mut ada, _, seq]) = lab(1);
+    let ticket = enrol(&mut net, &mut ada, "pcr");
+    net.join(&ticket);
+    recover_blindly(&mut net, &mut ada, seq);
+    assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Refused(Refusal::Doubtful));
+    net.add_worker(&mut ada, "pcr");
+    assert!(ada.replica.roster().awaited().any(|id| id == ticket.membership.party));
+}
+
+#[test]
+fn a_recovery_waits_for_a_ticket_that_was_left_for_the_last_coordinator() {
+    let (mut net, [mut ada, mut bob, seq]) = lab(1);
+    let hub = net.switch_off();
+    let ticket = enrol(&mut net, &mut ada, "pcr");
+    net.switch_on(hub);
+    assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Ordered);
+    recover_blindly(&mut net, &mut bob, seq);
+    net.edit(&mut ada, |_| Ok(()));
+    assert_eq!(awaited(&ada), ["pcr"]);
+    assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Refused(Refusal::Doubtful));
+}
+
+#[test]
+fn a_removed_administrator_cannot_fork_the_log_before_her_removal() {
+    for is_left in [false, true] {
+        let (mut net, [mut ada, mut bob, mut seq]) = lab(1);
+        let hub = is_left.then(|| net.switch_off());
+        net.edit(&mut bob, |edit| edit.revoke("ada"));
+        net.read(&mut seq);
+        hub.into_iter().for_each(|hub| net.switch_on(hub));
+        recover_blindly(&mut net, &mut ada, seq);
+        let mut seq = net.switch_off();
+        net.read(&mut seq);
+        assert_eq!((host(&seq).unwrap().0, seq.people()), ("hub", vec!["bob"]));
+    }
+}
+
+#[test]
+fn each_administrators_roster_of_an_earlier_release_gets_into_the_log() {
+    let (mut net, mut ada) = Net::without_a_hub(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    let (mut seq, ticket) =
+        (net.add_worker(&mut bob, "seq"), net.edit(&mut bob, |it| it.invite("eve", &terms())));
+    let eve = net.join(&ticket);
+    net.edit(&mut bob, |_| Ok(()));
+    net.read(&mut seq);
+    net.add_worker(&mut ada, "hidden");
+    net.edit(&mut ada, |edit| edit.revoke("eve"));
+    for User { identity, replica } in [&mut ada, &mut bob, &mut seq] {
+        let (mut membership, roster) = (replica.membership().clone(), replica.roster().clone());
+        membership.head = None;
+        let saved = Saved { roster, ..Saved::default() };
+        *replica = Replica::new(membership, identity.clone(), saved, net.rng.fork())
+            .with_secret(replica.secret());
+    }
+    net.forget();
+    net.switch_on(seq);
+    net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", false));
+    assert!(awaited(&bob) == ["ada"] && bob.knows(&eve));
+
+    net.edit(&mut ada, |_| Ok(()));
+    net.read(&mut bob);
+    assert!(awaited(&bob).is_empty() && !bob.knows(&eve));
+    assert!(bob.replica.roster().present(Kind::Worker).any(|it| it.0.name == "hidden"));
 }

@@ -12,7 +12,7 @@ use minicbor::{Decode, Encode, bytes::ByteVec};
 use std::collections::{BTreeMap, HashSet};
 
 /// Of the edits that can wait for the coordinator.
-pub(super) const MAX_LEFT_BYTES: usize = 96 * 1024;
+const MAX_LEFT_BYTES: usize = 96 * 1024;
 const MAX_TAIL_BYTES: usize = 64 * 1024;
 /// Any further parties get the log only from the coordinator.
 const MAX_READERS: usize = 768;
@@ -190,6 +190,15 @@ impl Contents {
         let (key, secret): (Secret, _) = codec::decode(plain).ok()?;
         let plain = Cipher::new(&key).open(&[], &mut self.ciphertext).ok()?;
         Some((codec::decode(plain).ok()?, secret))
+    }
+}
+
+/// How many bytes of edits may wait once this one does. Some are kept for revocations and orders.
+pub(super) fn room_for(edit: &Change) -> usize {
+    if edit.delta().is_some_and(|it| it.is_urgent()) {
+        MAX_LEFT_BYTES
+    } else {
+        MAX_LEFT_BYTES / 3 * 2
     }
 }
 

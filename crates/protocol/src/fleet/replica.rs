@@ -7,7 +7,7 @@ use super::{
     Admin, Bulletin, Change, Edit, Entry, Fact, FactId, Head, Kind, Mark, Membership, Offer, Page,
     Party, Put, Query, Refusal, Registers, Roster, Saved, Succession, Value, admin,
     board::Board,
-    bulletin::{MAX_LEFT_BYTES, News, reader_key},
+    bulletin::{News, reader_key, room_for},
     entry::{Delta, fitting},
     history::History,
     peer::{Heard, MAX_CHANGES, PAGE_BYTES, Patience, Peer},
@@ -518,7 +518,7 @@ impl Replica {
             let left_bytes: usize = self.history.left_edits().map(codec::encoded_len).sum();
             let own = self.errand.own.as_ref().filter(|_| self.history.is_found());
             self.refuse(own.and_then(|own| match own {
-                Change::Edit(_) => (left_bytes > MAX_LEFT_BYTES).then_some(Refusal::TooMany),
+                Change::Edit(_) => (left_bytes > room_for(own)).then_some(Refusal::TooMany),
                 _ => self.history.expected(now.wall_ms).judge(own, now.wall_ms).err(),
             }));
         }
