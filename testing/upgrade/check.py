@@ -163,6 +163,7 @@ class Upgrade:
         waiting = cluster.job("deputy", f"{early} 5s", 14)["waiting"]
         expect("fleet coordinator" in str(waiting), f"with no coordinator, a reagent waits for {waiting}")
         cluster.run("ada", "fleet coordinator seq")
+        cluster.run("deputy", "fleet status")
         if self.absent:
             wait_until(
                 "only those that are off are awaited",

@@ -111,9 +111,13 @@ impl Home {
 
     /// Waits until no other process is changing the home's files, apart from its outbox.
     pub(crate) fn lock(&self) -> Result<File> {
-        let Some(deadline) = self.deadline else { return lock(&self.dir) };
+        self.lock_folder(&self.dir)
+    }
+
+    pub(crate) fn lock_folder(&self, dir: &Path) -> Result<File> {
+        let Some(deadline) = self.deadline else { return lock(dir) };
         let deadline = deadline.max(Instant::now() + LEAST_LOCK_WAIT);
-        let handle = os::dir_lock_file(&self.dir).at(&self.dir)?;
+        let handle = os::dir_lock_file(dir).at(dir)?;
         loop {
             match os::try_lock(&handle) {
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {

@@ -100,7 +100,7 @@ fn one_invitation_reaches_every_worker_and_one_revocation_waits_for_one_that_is_
 fn a_step_outlasts_changes_of_key_while_its_sources_worker_is_off() {
     let lab = fleet();
     lab.add_tasks("[tasks.cat]\ncommand = ['cat', '{input}']\nparams.input.type = 'file'\n");
-    let (mut first, _second) = (lab.enrol("seq1"), lab.enrol("seq2"));
+    let (_second, mut first) = (lab.enrol("seq2"), lab.enrol("seq1"));
     lab.admit("bob", "");
     lab.run_as("bob", "run seq1 script 'text=echo reads > data' --key K").exits(0);
     lab.run("worker stop --dir seq1").exits(0);
@@ -139,7 +139,9 @@ fn an_invitation_or_a_ticket_is_good_for_one_identity() {
     lab.run(&format!("worker init --dir two --fleet {ticket}")).exits(1).says("used already");
     lab.run(&format!("worker init --dir two --fleet {invitation}")).exits(1).says("ticket");
     lab.run("fleet enrol spare").exits(1).says("in use");
+    // That first worker never runs.
     let _worker = lab.enrol("seq");
+    lab.change("owner", "coordinator seq --recover --without spare");
     lab.change("owner", "status seq");
     assert_eq!(lab.users("seq"), ["admin", "bob"]);
     lab.run_as("bob", "run seq use name=a").exits(0);
@@ -273,7 +275,7 @@ fn a_removed_administrators_tickets_are_withdrawn_and_named_and_the_last_one_is_
 #[test]
 fn a_second_administrator_revokes_a_lost_laptop_and_can_then_rebuild_its_workers() {
     let lab = fleet();
-    let mut worker = lab.enrol("seq");
+    let (_hub, mut worker) = (lab.enrol("hub"), lab.enrol("seq"));
     lab.run("run seq use name=a --key K").exits(0);
     worker.kill();
     lab.admit("bob", "");
@@ -320,7 +322,7 @@ fn no_edit_is_lost_when_administrators_work_at_once() {
 #[test]
 fn a_new_key_follows_its_user_to_a_worker_that_is_off_and_does_not_escape_a_revocation() {
     let lab = fleet();
-    let mut worker = lab.enrol("seq");
+    let (_hub, mut worker) = (lab.enrol("hub"), lab.enrol("seq"));
     lab.admit("bob", "");
     lab.run_as("bob", "run seq use name=a --key K").exits(0);
     lab.copy("bob", "old-bob");
@@ -373,7 +375,7 @@ fn orders_from_afar_are_obeyed_once_and_a_resume_ends_only_the_pause_that_it_nam
 #[test]
 fn an_administrator_who_changed_keys_recovers_a_worker_that_was_off() {
     let lab = fleet();
-    let (mut lost, _other) = (lab.enrol("seq"), lab.enrol("cpu"));
+    let (_other, mut lost) = (lab.enrol("cpu"), lab.enrol("seq"));
     lab.run("run seq use name=a --key K").exits(0);
     lost.kill();
     for _ in 0..2 {

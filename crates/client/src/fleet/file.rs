@@ -79,8 +79,10 @@ impl File {
 
 /// A home's edits take turns, since of two that are left at once the coordinator would take only one.
 pub async fn lock_for_edit(home: &Home) -> Result<fs::File> {
-    let dir = home.dir().join(FOLDER);
-    let lock = tokio::task::spawn_blocking(move || crate::home::lock(&dir));
+    // A home that stays locked is to end the command before it has changed anything.
+    drop(home.lock()?);
+    let home = home.clone();
+    let lock = tokio::task::spawn_blocking(move || home.lock_folder(&home.dir().join(FOLDER)));
     lock.await.expect("taking a lock does not panic")
 }
 

@@ -6,7 +6,7 @@ use crate::{Client, Error, Home, Options, Result, Worker, setup};
 use file::File;
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{
-    Address, Hash, Identity, Now, Rng, codec,
+    Address, Hash, Identity, Now, Rng,
     fleet::{
         Edit, EditError, Grant, Kind, Mark, Outcome, Refusal, Replica, Roster, Saved, Succession,
         Ticket,
@@ -174,9 +174,20 @@ impl Fleet {
         self.replica.is_current()
     }
 
+    /// The first worker counts before it has run, and so entered itself in the log.
     pub fn workers(&self) -> impl Iterator<Item = (&str, Address)> {
-        let present = self.roster().present(Kind::Worker);
-        present.map(|(worker, address)| (&*worker.name, address)).chain(self.replica.first_worker())
+        let host = self.roster().appointment().and_then(|(_, it)| self.replica.user_of(it.host));
+        let first = self.roster().coordinator().filter(|it| it.is_live() && it.address().is_none());
+        let all = self.roster().present(Kind::Worker).chain(first.zip(host));
+        all.map(|(worker, address)| (&*worker.name, address))
+    }
+
+    /// The address of a worker whose use of its ticket waits for the coordinator.
+    pub fn newcomer(&self, name: &str) -> Option<Address> {
+        let roster = self.expected();
+        let (id, _) =
+            roster.unused_tickets().find(|(_, it)| it.kind == Kind::Worker && it.name == name)?;
+        self.replica.user_of(id)
     }
 
     /// The workers that have told this home that they have the present roster.
@@ -209,7 +220,7 @@ impl Fleet {
             read => read?,
         }
         self.publish_what_is_owed().await?;
-        if self.replica.is_stored(Now::system()) && self.is_admin() {
+        if self.replica.is_stored() && self.is_admin() {
             Ok(())
         } else {
             self.change(|_| Ok(())).await
@@ -223,7 +234,7 @@ impl Fleet {
     /// Whether the fleet waits for an edit or a bulletin by this identity.
     pub(crate) fn owes_edit(&mut self) -> bool {
         self.replica.owed_edit(Now::system()).is_some()
-            || self.replica.is_orderer() && !self.replica.is_stored(Now::system())
+            || self.replica.is_orderer() && !self.replica.is_stored()
     }
 
     pub async fn read(&mut self, patience: Duration) -> Result<()> {
@@ -302,7 +313,7 @@ impl Fleet {
     }
 
     fn digest(&self) -> Hash {
-        Hash::of(&codec::encode(&self.mark()))
+        self.mark().digest()
     }
 
     pub(crate) fn is_admin(&self) -> bool {

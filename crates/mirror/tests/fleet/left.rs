@@ -58,7 +58,8 @@ fn the_relay_can_neither_save_nor_reorder_a_left_grant() {
         net.lie = None;
         net.read(&mut ada);
         assert!(ada.replica.is_current() && !ada.grants("team"));
-        assert_eq!(ada.replica.take_dropped(), usize::from(is_overtaken));
+        let why = if is_overtaken { Refusal::Stale } else { Refusal::Expired };
+        assert_eq!((ada.replica.outcome(), ada.replica.left_edits()), (Outcome::Refused(why), 0));
     }
 }
 

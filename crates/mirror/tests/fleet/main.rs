@@ -441,5 +441,5 @@ fn an_administrators_unused_tickets_end_with_their_office_even_one_made_meanwhil
     }
     net.read(&mut bob);
     assert_eq!(bob.people(), ["bob", "cy", "eve"]);
-    assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 0);
+    assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 1, "only the hub");
 }

@@ -106,7 +106,13 @@ impl Edit {
     pub fn appoint_coordinator(&mut self, worker: &str, recover: bool) -> Result<(), EditError> {
         let live = self.named(Kind::Worker, worker).find(|(_, it)| it.is_live());
         let (host, entry) = live.ok_or_else(|| EditError::Unknown("worker", worker.into()))?;
-        entry.address().ok_or_else(|| EditError::NotJoined(worker.into()))?;
+        if entry.address().is_none() {
+            // If the last host was the only worker, no other could ever join.
+            let user = self.users.get(&host).filter(|_| recover);
+            let mut entry = entry.clone();
+            entry.keys.push(*user.ok_or_else(|| EditError::NotJoined(worker.into()))?);
+            self.roster.insert(host, Fact::Party(entry));
+        }
         match self.roster.appointment().filter(|_| !recover) {
             Some((_, last)) if last.origin == Origin::Ticket => {
                 self.add_appointment(host, Origin::Census)

@@ -60,6 +60,9 @@ pub(super) struct Summary {
     /// The start of each revoked address, and the version that revoked it, or the greatest if it is left.
     #[n(2)]
     revoked: BTreeMap<u64, u64>,
+    /// The digest of its writer's mark.
+    #[n(3)]
+    pub mark: Hash,
 }
 
 #[derive(Encode, Decode)]
@@ -101,7 +104,12 @@ impl Bulletin {
             wrapped_keys: wrapped_keys.collect(),
             ciphertext: Vec::new(),
             ends: Some(Access::of(roster).ends(roster)),
-            summary: Some(Summary { rank: state.rank, host: history.state().host, revoked }),
+            summary: Some(Summary {
+                rank: state.rank,
+                host: history.state().host,
+                revoked,
+                mark: history.mark().digest(),
+            }),
         };
         let left = Vec::from_iter(history.left_edits().cloned());
         let free = MAX_BULLETIN_BYTES.saturating_sub(SPARE_BYTES + codec::encoded_len(&left));

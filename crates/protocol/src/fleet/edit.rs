@@ -7,7 +7,7 @@ use super::{
     entry::Delta,
 };
 use crate::{Address, Identity, KeyName, Rng, Secret};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The margin is for appointments on another branch of the log.
 const FULL_ADMINS: usize = MAX_ADMINS * 3 / 4;
@@ -21,6 +21,8 @@ pub struct Edit {
     /// It has every fact, until the draft is compared with those.
     pub(super) before: Delta,
     pub(super) membership: Membership,
+    /// Who has used which ticket, by the mirrors' word.
+    pub(super) users: BTreeMap<FactId, Address>,
     pub(super) secret: Secret,
     pub(super) signer: Arc<Identity>,
     pub(super) time_ms: u64,

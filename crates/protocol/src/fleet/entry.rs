@@ -1,6 +1,6 @@
 //! What a fleet's log is made of.
 
-use super::{Fact, FactId, Origin, Roster, Succession};
+use super::{Fact, FactId, Kind, Origin, Party, Roster, Succession};
 use crate::{Address, Hash, Identity, KeyProof, Label, Signature, codec};
 use minicbor::{Decode, Encode};
 
@@ -138,10 +138,16 @@ impl Delta {
     }
 
     pub fn sort(&self) -> Sort {
-        let sorts = self.facts.facts().map(|(_, fact)| match fact {
+        let decree = self
+            .facts
+            .appointment()
+            .filter(|(_, it)| matches!(it.origin, Origin::First(_) | Origin::Census));
+        let sorts = self.facts.facts().map(|(id, fact)| match fact {
             _ if fact.is_ended() => Sort::Revocation,
             Fact::Order(_) => Sort::Orders,
-            Fact::Coordinator(it) if matches!(it.origin, Origin::First(_) | Origin::Census) => {
+            Fact::Coordinator(_) | Fact::Party(Party { kind: Kind::Worker, .. })
+                if decree.is_some_and(|(own, it)| [own, it.host].contains(&id)) =>
+            {
                 Sort::Decree
             }
             _ => Sort::Ordinary,

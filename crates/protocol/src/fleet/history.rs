@@ -10,7 +10,7 @@ use super::{
     log::Log,
     state::State,
 };
-use crate::{Address, Hash, Identity};
+use crate::{Address, Hash, Identity, codec};
 use minicbor::{Decode, Encode};
 use std::{
     borrow::Cow,
@@ -60,6 +60,12 @@ pub(super) struct History {
     /// Genuine changes that wait for the coordinator.
     left: Vec<Change>,
     is_settled: bool,
+}
+
+impl Mark {
+    pub fn digest(&self) -> Hash {
+        Hash::of(&codec::encode(self))
+    }
 }
 
 impl History {
@@ -159,11 +165,17 @@ impl History {
         self.left.retain(|other| other != change);
     }
 
-    /// For those that the coordinator has seen, and has not taken in.
-    pub fn give_up_orphans(&mut self, refused: &[Change]) {
-        let (fleet, count) = (self.membership.fleet, self.orphans.len());
-        self.orphans.retain(|_, entry| !refused.contains(&entry.as_orphan(fleet)));
-        self.is_settled &= self.orphans.len() == count;
+    /// Forgets these changes, which are in the log or will never be.
+    pub fn give_up(&mut self, changes: &[Change]) {
+        let (fleet, count) = (self.membership.fleet, self.orphans.len() + self.left.len());
+        self.orphans.retain(|_, entry| !changes.contains(&entry.as_orphan(fleet)));
+        for change in self.left.extract_if(.., |change| changes.contains(change)) {
+            let lost =
+                change.edit().filter(|it| self.log.state().edits.get(&it.digest()) != Some(&true));
+            self.dropped.extend(lost.map(|edit| edit.signer()));
+        }
+        self.dropped.truncate(MAX_LEFT);
+        self.is_settled &= self.orphans.len() + self.left.len() == count;
     }
 
     /// What the log lacks, in the order in which it should be offered.
@@ -201,18 +213,19 @@ impl History {
     pub fn expected(&self, time_ms: u64) -> Cow<'_, State> {
         let mut pending = self.pending();
         pending.retain(|change| !matches!(change, Change::Succession(..)));
-        self.with(&pending, time_ms, |_, _| {})
+        self.with(&pending, time_ms, |_| {})
     }
 
     /// Drops what is in the log or can never be, and works out the roster.
     pub fn settle(&mut self, obeys_left_edits: bool) {
-        if !self.is_found() || mem::replace(&mut self.is_settled, true) {
+        if !self.is_found() || self.is_settled {
             return;
         }
         self.drop_the_refused();
+        self.is_settled = true;
         let fleet = self.membership.fleet;
         let orphans = Vec::from_iter(self.orphans.values().map(|entry| entry.as_orphan(fleet)));
-        let mut roster = self.with(&orphans, 0, |_, _| {}).roster.clone();
+        let mut roster = self.with(&orphans, 0, |_| {}).roster.clone();
         roster.keep_restrictions_of(&self.roster);
         if obeys_left_edits {
             self.urgent().for_each(|(_, delta)| roster.apply(delta.facts));
@@ -231,13 +244,13 @@ impl History {
         &self,
         changes: &[Change],
         time_ms: u64,
-        mut refused: impl FnMut(&Change, Refusal),
+        mut refused: impl FnMut(&Change),
     ) -> Cow<'_, State> {
         let mut state = Cow::Borrowed(self.state());
         for change in changes {
             match state.judge(change, time_ms) {
                 Ok(effect) => state.to_mut().apply(effect),
-                Err(refusal) => refused(change, refusal),
+                Err(_) => refused(change),
             }
         }
         state
@@ -249,17 +262,12 @@ impl History {
         let (length, fleet, mut refused) =
             (self.log.head().length, self.membership.fleet, Vec::new());
         let census = self.state().rank.census();
-        self.with(&self.pending(), 0, |change, refusal| {
+        self.with(&self.pending(), 0, |change| {
             if change.delta().is_none_or(|it| it.seen <= length || it.census != census) {
-                refused.push((change.clone(), refusal));
+                refused.push(change.clone());
             }
         });
-        let is_kept = |change: &Change| refused.iter().all(|(other, _)| other != change);
-        self.orphans.retain(|_, entry| is_kept(&entry.as_orphan(fleet)));
-        self.left.retain(is_kept);
-        let lost = refused.iter().filter(|(_, refusal)| *refusal != Refusal::Repeated);
-        self.dropped.extend(lost.filter_map(|(change, _)| Some(change.edit()?.signer())));
-        self.dropped.truncate(MAX_LEFT);
+        self.give_up(&refused);
     }
 
     /// The left revocations and orders of administrators who are in office.

@@ -221,14 +221,9 @@ impl Replica {
             && !self.bulletins().any(|(bulletin, _)| bulletin.has_removed(key))
     }
 
-    /// The first worker by the mirrors' word, while it has yet to run and so to enter itself in the log.
-    pub fn first_worker(&self) -> Option<(&str, Address)> {
-        let (&id, &address) =
-            self.users.iter().find(|it| self.history.state().is_first_ticket(*it.0))?;
-        Some((
-            &self.roster().party(id).filter(|it| it.is_live() && it.address().is_none())?.name,
-            address,
-        ))
+    /// Who has used this party's ticket by the mirrors' word, if the last read asked them.
+    pub fn user_of(&self, party: FactId) -> Option<Address> {
+        self.users.get(&party).copied()
     }
 
     /// Whether the mirrors hold anything of this fleet.
@@ -257,10 +252,9 @@ impl Replica {
     }
 
     /// Whether every mirror that answered the last read holds one bulletin, with all that is known.
-    pub fn is_stored(&self, now: Now) -> bool {
-        let version = self.history.expected(now.wall_ms).roster.version();
-        self.errand.are_mirrors_level
-            && self.bulletins().any(|(_, it)| it.summary.is_some() && it.version == version)
+    pub fn is_stored(&self) -> bool {
+        let mut summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
+        self.errand.are_mirrors_level && summaries.any(|it| it.mark == self.mark().digest())
     }
 
     /// A read in progress starts again, since what it has so far may be older than the caller's news.
@@ -292,6 +286,7 @@ impl Replica {
                 facts: state.roster.clone(),
             },
             membership: Membership { head, rank: Some(rank), host, ..self.membership().clone() },
+            users: self.users.clone(),
             secret,
             signer,
             time_ms: now.wall_ms,
@@ -333,6 +328,8 @@ impl Replica {
             return self.errand.refusal.map_or(Outcome::Ordered, Outcome::Refused);
         };
         match (self.history.state().effect(own).err(), self.errand.refusal) {
+            // A first worker orders its own joining, so only the mirrors can tell it of another's.
+            (_, Some(Refusal::Used)) if self.is_orderer() => Outcome::Refused(Refusal::Used),
             (Some(Refusal::Repeated), _) => Outcome::Ordered,
             (_, Some(refusal)) => Outcome::Refused(refusal),
             _ if self.history.is_left(own) => Outcome::Left,
@@ -506,7 +503,7 @@ impl Replica {
             Some(true) if is_level => {
                 (self.heard, self.errand.is_heard) = (Some(began), true);
                 self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
-                self.history.give_up_orphans(&answered);
+                self.history.give_up(&answered);
                 self.settle();
             }
             _ => {}

@@ -144,7 +144,9 @@ def withheld_roster(rig: Rig) -> None:
     worker.stop()
     for relay in rig.relays:
         relay.back_up()
-    fleet.must("revoke", "leaver")
+    rig.expect_job(
+        67, "a revocation that is only left says so", fleet.admin.call("fleet", "revoke", "leaver"), code=14
+    )
     _roll_relay_back(rig, restarting=[worker])
     until("the worker to serve", worker.is_mirrored)
     until("`fleet status` to get it through", lambda: fleet.status().get("unconfirmed") == [])

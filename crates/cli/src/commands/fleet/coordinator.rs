@@ -89,7 +89,9 @@ impl Admin<'_> {
     }
 
     async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
-        let address = self.find(worker).await?;
+        let found = self.find(worker).await;
+        let address =
+            found.or_else(|error| self.fleet.newcomer(worker).filter(|_| recover).ok_or(error))?;
         let reports = self.client.confirm_roster(&mut self.fleet, &[address], wait).await?;
         ensure!(
             reports[0].is_some(),

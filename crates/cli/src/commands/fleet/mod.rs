@@ -242,9 +242,8 @@ impl Admin<'_> {
     ) -> Result<ExitCode> {
         let code = self.change(change, patience, done).await?;
         let confirmed = self.fleet.confirmed();
-        if let Some(time) = self.binds_by()
-            && self.fleet.workers().any(|it| !confirmed.contains(&it.1))
-        {
+        if self.fleet.workers().any(|worker| !confirmed.contains(&worker.1)) {
+            let Some(time) = self.binds_by() else { return Ok(UNCONFIRMED.into()) };
             output::note(format_args!(
                 "whatever the relay does, a worker that lacks this starts no job after {time}"
             ));

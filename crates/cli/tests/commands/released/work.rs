@@ -73,6 +73,7 @@ fn so_do_those_of_a_worker_that_stays_off() {
 fn name_the_coordinator(old: &Scratch, worker: &str) {
     old.run_as("admin", &format!("fleet status {worker} --wait 80s")).exits(0);
     old.run_as("admin", &format!("fleet coordinator {worker}")).exits(0);
+    old.run_as("deputy", "fleet status").exits(0);
 }
 
 fn jobs(lines: &str) -> impl Iterator<Item = Value> {
