@@ -8,14 +8,13 @@ mod peers;
 
 pub(crate) use directory::Directory;
 pub(crate) use peers::{Peers, Reply};
+pub(crate) use sealrun_protocol::placement::REPLICATION_FACTOR;
 
 use crate::manifest::Member;
 use pauses::Pauses;
 use sealrun_protocol::{Address, Now, mirror::MirrorState, quorum};
 use std::collections::BTreeSet;
 
-/// Members in a cluster with at least this many nodes. A smaller one gives a worker one.
-pub(crate) const REPLICATION_FACTOR: usize = 3;
 /// The most own mirrors that are used. A datagram must hold a head for each of two such sets.
 const MAX_OWN: usize = 7;
 /// Terms are ignored if they leap further, so that no mirror can use them all up.
