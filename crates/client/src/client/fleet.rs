@@ -84,6 +84,15 @@ impl Client {
         Ok(reports)
     }
 
+    /// Waits up to so long for any answer from a worker.
+    pub async fn await_worker(&self, worker: Address, wait: Duration) {
+        let ask = async {
+            while self.pin(worker).await.is_err() {}
+            self.query(worker, ClientMessage::Fleet(Rng::system().u64(), Mark::default())).await
+        };
+        let _ = timeout(wait, ask).await;
+    }
+
     /// `None` if the fleet has no coordinator, or that does not answer.
     pub async fn ask_coordinator(&self, fleet: &Fleet, question: Question) -> Option<Answer> {
         let (appointment, _) = fleet.roster().appointment()?;

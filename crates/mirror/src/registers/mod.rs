@@ -2,8 +2,8 @@
 //!
 //! A party writes to a majority, and reads from one. The mirrors copy each other's registers, so that
 //! disks can be replaced one at a time. A new or restored disk has no *vote* until it has read every
-//! other listed node, and says so in its answers. Before it takes a bulletin, a mirror reads a majority,
-//! so that one which was away takes none from a removed administrator.
+//! other listed node, and says so in its answers. A new one gives none. Before it takes a bulletin, a
+//! mirror reads a majority, so that one which was away takes none from a removed administrator.
 //!
 //! Workers' redirects are copied along with them, so that they too outlast every disk.
 
@@ -241,11 +241,11 @@ impl Keeper {
             tracing::info!("the mirror has merged the other nodes' registers, and has a vote");
             self.save(store)?;
         }
-        while let Some(old) =
-            self.waiting.pop_front_if(|it| it.arrived.tick + LONGEST_WAIT <= now.tick)
-        {
-            self.waiting_bytes -= old.bytes();
-        }
+        self.waiting.retain(|it| {
+            let is_kept = now.tick < it.arrived.tick + LONGEST_WAIT;
+            self.waiting_bytes -= if is_kept { 0 } else { it.bytes() };
+            is_kept
+        });
         Ok(self.peers.due(self.has_vote(), now.tick))
     }
 
@@ -256,8 +256,10 @@ impl Keeper {
         store: &mut Store<D>,
         admits: impl FnOnce(&Store<D>, Address, u64) -> bool,
     ) -> Result<Option<Vec<Datagram>>, Error> {
-        let is_ready =
-            |it: &mut Waiting| it.read.is_none_or(|read| self.peers.is_majority_read(read));
+        let has_been_filled = self.standing.has_merged || self.peers.is_alone();
+        let is_ready = |it: &mut Waiting| {
+            has_been_filled && it.read.is_none_or(|read| self.peers.is_majority_read(read))
+        };
         let Some(waiting) = self.waiting.pop_front_if(is_ready) else { return Ok(None) };
         self.waiting_bytes -= waiting.bytes();
         let Waiting { mut query, reply_to, arrived, .. } = waiting;

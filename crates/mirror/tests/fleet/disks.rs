@@ -61,7 +61,7 @@ fn a_new_or_restored_disk_has_no_vote_until_it_has_read_every_other() {
             net.replace_disk(0);
             net.cut_power();
         }
-        assert!(!net.ask(0, &ada, None).has_vote);
+        assert_eq!(net.try_ask(0, &ada, None).map(|it| it.has_vote), is_restored.then_some(false));
         assert!(net.mirrors.iter().all(|(_, mirror)| !mirror.census(net.now).are_registers_copied));
         net.up[1] = true;
         net.connect();

@@ -306,8 +306,12 @@ impl Edit {
         for party in self.roster.parties_mut().filter(is_meant) {
             party.ended_ms = Some(time_ms);
             party.revocations = party.revocations.or((kind == Kind::Person).then_some(0));
-            keys.extend(party.keys.iter().filter(|&&key| key != signer));
+            keys.extend(&party.keys);
         }
+        // Another administrator could have written the signer's key into their own entry.
+        let is_spared =
+            self.roster.present(Kind::Person).any(|it| it.0.addresses().contains(&signer));
+        keys.retain(|&key| !(key == signer && is_spared));
         self.end_office(&keys);
         self.check_signer()
     }

@@ -259,8 +259,7 @@ impl History {
     /// An edit that has expired stays until another has taken its place, since the coordinator's
     /// clock decides, and it may have ordered the edit unheard.
     fn drop_the_refused(&mut self) {
-        let (length, fleet, mut refused) =
-            (self.log.head().length, self.membership.fleet, Vec::new());
+        let (length, mut refused) = (self.log.head().length, Vec::new());
         let census = self.state().rank.census();
         self.with(&self.pending(), 0, |change| {
             if change.delta().is_none_or(|it| it.seen <= length || it.census != census) {

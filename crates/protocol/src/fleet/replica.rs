@@ -52,6 +52,8 @@ pub struct Replica {
     heard: Option<Now>,
     /// How far the coordinator's clock was ahead then.
     ahead_ms: u64,
+    /// Some read has had a majority of mirrors that could vouch for their disks.
+    was_sure: bool,
     commands: VecDeque<LinkCommand>,
     rng: Rng,
 }
@@ -102,7 +104,7 @@ impl Replica {
         mut rng: Rng,
     ) -> Self {
         let board = Board::new(membership.fleet, rng.fork());
-        let (secret, users, peer, errand, heard, ahead_ms, commands) = Default::default();
+        let (secret, users, peer, errand, heard, ahead_ms, was_sure, commands) = Default::default();
         let history = History::new(membership, saved);
         let mut replica = Self {
             identity,
@@ -114,6 +116,7 @@ impl Replica {
             errand,
             heard,
             ahead_ms,
+            was_sure,
             commands,
             rng,
         };
@@ -418,12 +421,17 @@ impl Replica {
             && !mem::replace(&mut self.errand.wants_uses, true)
         {
             self.ask_mirrors(now.tick);
-        } else if self.errand.is_unsure && !self.is_current() {
+        } else if self.errand.is_unsure && !self.can_do_without_votes() {
             let at = now.tick + self.next_pause();
             self.ask_mirrors(at);
         } else {
             self.errand.is_open = false;
         }
+    }
+
+    /// A coordinator that has been off must first be sure of what was left for it.
+    fn can_do_without_votes(&self) -> bool {
+        self.errand.is_heard || self.is_orderer() && self.was_sure
     }
 
     fn next_pause(&mut self) -> Duration {
@@ -612,6 +620,7 @@ impl Replica {
     fn handle_read(&mut self, answers: &[Registers], now: Now) {
         let quorum = self.board.quorum();
         self.errand.is_unsure = answers.iter().filter(|it| it.has_vote).count() < quorum;
+        self.was_sure |= !self.errand.is_unsure;
         self.errand.are_mirrors_level =
             self.board.bulletins.len() == 1 && answers.iter().all(|it| !it.digests.is_empty());
         let before = self.wanted_tickets();

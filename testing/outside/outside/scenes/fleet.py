@@ -37,6 +37,12 @@ class Fleet:
     def must(self, *args: str, by: Person | None = None) -> str:
         return sealrun("fleet", *args, home=(by or self.admin).client.home)
 
+    def leave(self, *args: str) -> None:
+        """Takes access away while the coordinator is off."""
+        self.rig.expect_job(
+            67, "a revocation that is only left says so", self.admin.call("fleet", *args), code=14
+        )
+
     def confirm(self, *args: str, by: Person | None = None) -> None:
         """A change that every worker has confirmed."""
         self.must(*args, by=by)
@@ -144,9 +150,7 @@ def withheld_roster(rig: Rig) -> None:
     worker.stop()
     for relay in rig.relays:
         relay.back_up()
-    rig.expect_job(
-        67, "a revocation that is only left says so", fleet.admin.call("fleet", "revoke", "leaver"), code=14
-    )
+    fleet.leave("revoke", "leaver")
     _roll_relay_back(rig, restarting=[worker])
     until("the worker to serve", worker.is_mirrored)
     until("`fleet status` to get it through", lambda: fleet.status().get("unconfirmed") == [])

@@ -167,7 +167,7 @@ def left_without_the_right(rig: Rig) -> None:
         said = person.send("submit", person.client.user, "--leave", "--wait=10s")
         rig.expect(85, f"the mirrors take nothing from {person.client.user}", said["code"], said)
     Left(rig, leaver, "leaver")
-    fleet.must("revoke", "leaver")
+    fleet.leave("revoke", "leaver")
     Left(rig, ada, "expired", options=("--ttl=15s",))
     for person, name in ((ada, "w0"), (bob, "w1")):
         person.send("submit", "shared", "--leave", on=name, task="needs-key")

@@ -177,7 +177,7 @@ def leaver_and_new_disks(rig: Rig) -> None:
     gate.open()
     away, lost, down = rig.relays
     away.kill()
-    fleet.must("revoke", "leaver")
+    fleet.leave("revoke", "leaver")
     away.start()
     rig.replace_disk(lost)
     down.kill()

@@ -92,7 +92,10 @@ impl Admin<'_> {
         let found = self.find(worker).await;
         let address =
             found.or_else(|error| self.fleet.newcomer(worker).filter(|_| recover).ok_or(error))?;
-        let reports = self.client.confirm_roster(&mut self.fleet, &[address], wait).await?;
+        if let Some(wait) = wait {
+            self.client.await_worker(address, wait).await;
+        }
+        let reports = self.client.confirm_roster(&mut self.fleet, &[address], None).await?;
         ensure!(
             reports[0].is_some(),
             "{worker} does not answer, so nothing was changed. Start it first"
