@@ -209,8 +209,8 @@ def test_bad_input_sends_nothing(client: sealrun.Client, script: Script, tmp_pat
 def test_a_timeout_limits_the_wait_for_a_locked_home(
     client: sealrun.Client, home: Path, script: Script
 ) -> None:
-    with (home / "outbox/00000001").open("rb") as segment:
-        fcntl.flock(segment, fcntl.LOCK_EX)
+    with (home / "outbox/.lock").open("rb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
         with pytest.raises(sealrun.HomeLocked):
             client.run("lab", "script", script("true"), timeout=0.1)
     assert client.jobs() == []

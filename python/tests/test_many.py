@@ -19,7 +19,7 @@ def test_a_long_history_keeps_its_keys_and_jobs(home: Path, script: Script) -> N
         ids = client.submit_many(specs)
         ended = {job.request: job for job in client.as_completed(ids)}
     assert [int(ended[id].stdout or "") for id in ids] == list(range(300))
-    assert max((home / "outbox").iterdir()).stat().st_size < 100_000
+    assert max((home / "outbox").glob("*-*")).stat().st_size < 100_000
     with sealrun.Client(home) as client:
         assert [job.job for job in client.jobs(1000)] == ids
         assert [job.job for job in client.jobs(2)] == ids[-2:]

@@ -47,7 +47,7 @@ def test_server_commands_say_that_they_need_linux(laptop: Laptop) -> None:
 def test_the_home_is_private_and_doctor_notices_when_it_is_not(laptop: Laptop) -> None:
     home = laptop.folder / "home"
     # Wine turns an access list into a mode.
-    for path in [home, home / "identity", home / "outbox", home / "outbox/00000001"]:
+    for path in [home, home / "identity", home / "outbox", next(home.glob("outbox/00000001-*"))]:
         assert path.stat().st_mode & stat.S_IRWXO == 0, path
     laptop.run("doctor")
     home.chmod(0o755)
@@ -145,7 +145,7 @@ def test_processes_share_a_home_while_its_outbox_rolls(laptop: Laptop) -> None:
         (laptop.folder / f"{sheet}.csv").write_text("\r\n".join(["worker,task,key,text", *rows]))
     for process in [laptop.start("batch", f"{n}.csv", "--out", "out") for n in range(len(keys))]:
         laptop.finish(process)
-    assert (laptop.folder / "home/outbox/00000002").exists()
+    assert any(laptop.folder.glob("home/outbox/00000002-*"))
     jobs = laptop.json("jobs", "--all")
     assert sorted(job["key"] for job in jobs) == sorted(key for own in keys for key in own)
     for job in jobs:
@@ -155,7 +155,7 @@ def test_processes_share_a_home_while_its_outbox_rolls(laptop: Laptop) -> None:
 
 def test_a_damaged_outbox_is_repaired_and_a_key_is_rotated(laptop: Laptop) -> None:
     job = laptop.json("run", "lab", "script", "text=true", "--key", "K")["job"]
-    with (laptop.folder / "home/outbox/00000001").open("r+b") as segment:
+    with next(laptop.folder.glob("home/outbox/00000001-*")).open("r+b") as segment:
         segment.write(b"damage")
     assert laptop.json("jobs", code=1)["error"]["code"] == "damaged_outbox"
     laptop.run("repair")
@@ -167,7 +167,7 @@ def test_a_damaged_outbox_is_repaired_and_a_key_is_rotated(laptop: Laptop) -> No
 def test_a_locked_home_is_waited_for_until_its_holder_dies(laptop: Laptop) -> None:
     lock = r"""
 import ctypes, msvcrt
-segment = open(r"home\outbox\00000001", "r+b")
+segment = open(r"home\outbox\.lock", "r+b")
 handle = ctypes.c_void_p(msvcrt.get_osfhandle(segment.fileno()))
 print(ctypes.windll.kernel32.LockFile(handle, 0, 1 << 30, 1, 0), flush=True)
 input()

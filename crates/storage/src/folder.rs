@@ -6,6 +6,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 
 /// Every call may block. A change of names may be lost until [`Folder::sync_names`].
@@ -22,6 +23,13 @@ pub trait Folder: Send + Sync {
     fn names(&self) -> io::Result<Vec<String>> {
         Ok(self.list()?.into_iter().map(|listed| listed.name).collect())
     }
+
+    /// Differs for any copy of this folder, and for each machine that uses it, even a clone. It may
+    /// also differ after a reboot.
+    fn instance(&self) -> io::Result<String>;
+
+    /// Differs after any change of its names. `None` if that cannot be promised.
+    fn stamp(&self) -> io::Result<Option<SystemTime>>;
 
     /// For reading.
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>>;
@@ -134,6 +142,14 @@ impl Folder for RealFolder {
     fn names(&self) -> io::Result<Vec<String>> {
         let entries = unless_missing(fs::read_dir(&self.0))?.into_iter().flatten();
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn instance(&self) -> io::Result<String> {
+        os::instance(&self.0)
+    }
+
+    fn stamp(&self) -> io::Result<Option<SystemTime>> {
+        os::stamp(&self.0)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {

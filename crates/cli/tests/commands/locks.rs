@@ -8,9 +8,9 @@ use crate::harness::{Lab, eventually};
 
 /// Holds the outbox until it is unlocked.
 fn lock(lab: &Lab) -> File {
-    let segment = File::open(lab.path("owner/outbox/00000001")).unwrap();
-    segment.lock().unwrap();
-    segment
+    let file = File::open(lab.path("owner/outbox/.lock")).unwrap();
+    file.lock().unwrap();
+    file
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn without_a_limit_a_command_says_why_it_waits_and_goes_on() {
 fn wait_limits_a_fleet_command_too() {
     let lab = Lab::start();
     lab.run("fleet init core").exits(0);
-    for path in ["owner", "owner/outbox/00000001"] {
+    for path in ["owner", "owner/outbox/.lock"] {
         let held = File::open(lab.path(path)).unwrap();
         held.lock().unwrap();
         let ran = lab.run("fleet allow @all --wait 1s --json").exits(1);

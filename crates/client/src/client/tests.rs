@@ -22,6 +22,12 @@ struct Offline {
 }
 
 impl Offline {
+    /// The file of the outbox with this in its name.
+    fn file(&self, part: &str) -> Option<std::path::PathBuf> {
+        let mut files = fs::read_dir(self.dir.path().join("outbox")).unwrap().flatten();
+        files.find(|it| it.file_name().to_string_lossy().contains(part)).map(|it| it.path())
+    }
+
     async fn new() -> Self {
         let (dir, socket) = (TempDir::new().unwrap(), TcpSocket::new_v4().unwrap());
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -207,7 +213,7 @@ async fn a_long_listing_shows_a_job_and_its_far_off_alias_as_one() {
         say(&client, job, Verdict::Unknown("x".repeat(5000))).await;
     }
     client.close().await.unwrap();
-    assert!(home.dir.path().join("outbox/00000002").exists());
+    assert!(home.file("00000002-").is_some());
     let listed = home.open().await.jobs(usize::MAX).await.unwrap();
     assert_eq!(BTreeSet::from_iter(listed.iter().map(|job| job.request)), BTreeSet::from_iter(ids));
     assert_eq!((listed.len(), listed.iter().filter(|job| job.job == first).count()), (300, 1));
@@ -355,10 +361,13 @@ async fn a_damaged_list_of_parked_jobs_stops_the_client_until_it_is_repaired() {
     let home = Offline::new().await;
     let ids = park(&home, 1000).await;
     finish(&home.open().await, ids[0]).await;
-    fs::write(home.dir.path().join("outbox/parked"), b"damage").unwrap();
+    let path = home.file(".manifest").unwrap();
+    fs::write(&path, [&fs::read(&path).unwrap()[..], b"damage"].concat()).unwrap();
     assert_eq!(home.open().await.submit(numbered(1)).await.unwrap_err().code(), "damaged_outbox");
     assert_eq!(crate::repair(home.dir.path()).unwrap(), 0);
     assert_eq!(home.open().await.resume().await.unwrap(), ids[1..]);
+    fs::write(&path, b"damage").unwrap();
+    assert_eq!(home.open().await.resume().await.unwrap(), ids[1..], "a bad head needs no repair");
 }
 
 #[tokio::test]
@@ -381,7 +390,7 @@ async fn parked_jobs_that_may_expire_are_counted_without_reading_them() {
 async fn a_submission_that_gave_up_on_a_locked_outbox_is_never_saved() {
     let home = Offline::new().await;
     let client = home.open().await;
-    let holder = fs::File::open(home.dir.path().join("outbox/00000001")).unwrap();
+    let holder = fs::File::open(home.dir.path().join("outbox/.lock")).unwrap();
     sealrun_storage::os::lock(&holder).unwrap();
     let (hurried, spec) =
         (client.within(Some(Duration::ZERO)), |key| Spec::new("lab", "t").key(key));

@@ -125,6 +125,11 @@ impl Client {
         self.look(|transaction| transaction.past_rows()).await
     }
 
+    /// Differs whenever this home's requests from earlier releases do.
+    pub async fn digest_of_earlier_releases(&self) -> Result<Hash> {
+        self.look(|transaction| transaction.digest_of_earlier_releases()).await
+    }
+
     /// The key of the job whose ID this is, if it is one.
     async fn key_of(&self, text: &str) -> Result<Option<String>> {
         let Ok(id) = text.parse() else { return Ok(None) };

@@ -21,6 +21,8 @@ const MAX_LISTED: usize = 8;
 pub struct Book {
     workers: BTreeMap<Address, Pinned>,
     names: BTreeMap<String, Address>,
+    /// See [`Record::NameDate`].
+    pub(super) name_dates: BTreeMap<String, u64>,
     jobs: BTreeMap<JobId, Box<Entry>>,
     tagged: BTreeSet<(Hash, u64, JobId)>,
     /// Pairs of a job and a request that is its alias.
@@ -66,6 +68,7 @@ impl Book {
                 self.workers.entry(address).and_modify(|pinned| pinned.is_removed = true);
             }
             Record::Name(name, None) => drop(self.names.remove(&name)),
+            Record::NameDate(name, wall_ms) => drop(self.name_dates.insert(name, wall_ms)),
             Record::Card(address, card, seen_ms, boot) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
                     (pinned.card, pinned.seen_ms, pinned.boot) = (Some(card), seen_ms, boot);
@@ -231,20 +234,21 @@ impl Book {
 
     /// Records that rebuild the workers.
     pub fn worker_records(&self) -> Vec<Record> {
-        let mut records = Vec::new();
-        for (address, pinned) in self.workers() {
-            records.push(Record::Worker(pinned.keys.clone()));
-            records.extend(
-                pinned.card.clone().map(|c| Record::Card(address, c, pinned.seen_ms, pinned.boot)),
-            );
-            records.extend(pinned.card_holder.map(|user| Record::CardHolder(address, user)));
-            records.push(Record::Tasks(address, pinned.tasks.clone()));
-            records.extend(pinned.is_removed.then_some(Record::Removed(address)));
-            let listed = Some(pinned.listed.clone()).filter(|listed| !listed.is_empty());
-            records.extend(listed.map(|listed| Record::Listed(address, listed)));
-        }
+        let mut records = Vec::from_iter(self.workers().flat_map(|(at, it)| it.records(at)));
         records.extend(self.names.iter().map(|(name, to)| Record::Name(name.clone(), Some(*to))));
         records
+            .extend(self.name_dates.iter().map(|(name, ms)| Record::NameDate(name.clone(), *ms)));
+        records
+    }
+
+    pub fn without_jobs(&self) -> Self {
+        Self {
+            workers: self.workers.clone(),
+            names: self.names.clone(),
+            name_dates: self.name_dates.clone(),
+            boot_clock: self.boot_clock,
+            ..Self::default()
+        }
     }
 
     /// Jobs that still need attention: open, with a result that may soon be dropped, or with one
@@ -391,6 +395,19 @@ impl Book {
 }
 
 impl Pinned {
+    /// Records that rebuild it.
+    pub(super) fn records(&self, address: Address) -> Vec<Record> {
+        let mut records = vec![Record::Worker(self.keys.clone())];
+        let card = self.card.clone();
+        records.extend(card.map(|card| Record::Card(address, card, self.seen_ms, self.boot)));
+        records.extend(self.card_holder.map(|user| Record::CardHolder(address, user)));
+        records.push(Record::Tasks(address, self.tasks.clone()));
+        records.extend(self.is_removed.then_some(Record::Removed(address)));
+        let listed = Some(self.listed.clone()).filter(|listed| !listed.is_empty());
+        records.extend(listed.map(|listed| Record::Listed(address, listed)));
+        records
+    }
+
     pub fn requires_key(&self, task: &str) -> bool {
         self.task(task).is_some_and(|info| info.require_key)
     }

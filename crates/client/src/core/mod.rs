@@ -26,6 +26,7 @@ mod left;
 mod loans;
 mod locate;
 mod mailbox;
+mod merge;
 mod news;
 mod overtaken;
 mod path;

@@ -40,6 +40,9 @@ pub enum Record {
     /// The identity to which the worker gave its card, and so the only one that can use its grant.
     #[n(9)]
     CardHolder(#[n(0)] Address, #[n(1)] Address),
+    /// When a name was last given or taken away. Where copies of a home differ, the later stands.
+    #[n(20)]
+    NameDate(#[n(0)] String, #[n(1)] u64),
 }
 
 /// Something known about one job.

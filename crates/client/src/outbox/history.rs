@@ -1,22 +1,20 @@
-//! Closed segments, which are read only to find a job that is over or parked.
+//! All segments but the one that this writer appends to. They are read only to find a job.
 //!
 //! None is ever removed. A finished job still says that a sheet's row has run and where a key went,
 //! and may be the only copy of a result or a proof.
-//!
-//! Beside each lies an index: a version byte, the segment's length, sorted pairs of a tag's first 8
-//! bytes and a record's offset, and a CRC-32. It is a cache, and is made again if it is missing or
-//! bad, or if the segment has changed, as when a backup is copied over it.
 
 use super::{
-    numbers,
-    segment::{self, HEADER_BYTES, Segment},
+    Name,
+    index::{self, Index, Row, offset, row, tag},
+    segment::{HEADER_BYTES, Segment},
 };
-use crate::{Result, core::Record, error::At};
+use crate::{
+    Result,
+    core::{Fact, Record},
+};
+use itertools::Itertools;
 use sealrun_protocol::{Hash, JobId};
-use sealrun_storage::{
-    checksum::{self, crc32_le},
-    folder::{Access, Folder},
-};
+use sealrun_storage::folder::Folder;
 use std::{
     cell::{Cell, OnceCell},
     cmp::Reverse,
@@ -25,36 +23,42 @@ use std::{
     sync::Arc,
 };
 
-const INDEX_VERSION: u8 = 5;
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
 
-/// Both halves are big-endian, so that rows sort as bytes.
-pub type Row = [u8; 16];
-
-/// A segment's number, and a record's offset in it.
-type Place = (u64, u64);
+/// A segment's place in the history, and a record's offset in it.
+type Place = (usize, u64);
 
 pub struct History {
     dir: Arc<dyn Folder>,
-    indexes: BTreeMap<u64, Vec<Row>>,
+    indexes: Vec<(Name, Index)>,
     /// How many more searches of single indexes are cheaper than merging them all.
     searches_left: Cell<usize>,
     /// Each row's tag and place, in order. A sheet looks up thousands of tags while other processes
     /// wait for the outbox, and must not search every index for each.
     merged: OnceCell<Vec<(u64, Place)>>,
-    /// The segment that was read last, by its number. There can be too many to keep all open.
-    open: Cell<Option<(u64, Segment)>>,
+    /// The segment that was read last, by its place. There can be too many to keep all open.
+    open: Cell<Option<(usize, Segment)>>,
 }
 
 impl History {
-    /// The segments before number `active`.
-    pub fn open(dir: &Arc<dyn Folder>, active: u64) -> Result<Self> {
-        let closed = numbers(&**dir)?.into_iter().filter(|&number| number < active);
-        let indexes = closed.map(|number| Ok((number, index(&**dir, number)?)));
-        let indexes: BTreeMap<_, _> = indexes.collect::<Result<_>>()?;
-        let searches_left =
-            (indexes.values().map(Vec::len).sum::<usize>() / ROWS_PER_SEARCH).into();
+    /// It takes over the indexes of an `earlier` one that still serve.
+    pub fn open(dir: &Arc<dyn Folder>, active: &Name, earlier: Option<Self>) -> Result<Self> {
+        let mut earlier = BTreeMap::from_iter(earlier.into_iter().flat_map(|it| it.indexes));
+        let (mut indexes, mut made) = (Vec::new(), BTreeMap::new());
+        for name in Name::all(&**dir)?.into_iter().filter(|name| name.is_history(active)) {
+            let is_new = !earlier.contains_key(&name);
+            let index = Index::of(&**dir, &name, earlier.remove(&name))?;
+            if is_new && index.read_to.is_some() {
+                made.insert(name.to_string(), index.extent.to_string());
+            }
+            indexes.push((name, index));
+        }
+        if !made.is_empty() {
+            index::sweep(&**dir, |name, extent| made.get(name).is_some_and(|it| it != extent));
+        }
+        let rows: usize = indexes.iter().map(|(_, index)| index.rows.len()).sum();
+        let searches_left = (rows / ROWS_PER_SEARCH).into();
         Ok(Self {
             dir: dir.clone(),
             indexes,
@@ -74,15 +78,21 @@ impl History {
         Ok(self.records(tags)?.iter().filter_map(Record::job).collect())
     }
 
-    /// The job of the newest record with this tag.
-    pub fn last_job(&self, tag: Hash) -> Result<Option<JobId>> {
+    /// The job of each writer's newest record with this tag.
+    pub fn last_jobs(&self, tag: Hash) -> Result<Vec<JobId>> {
+        let (mut writers, mut jobs) = (BTreeSet::new(), Vec::new());
         for (number, at) in self.places(&(tag..=tag)).into_iter().rev() {
-            let record = self.read(number, at)?;
-            if record.tags().contains(&tag) {
-                return Ok(record.job());
+            let Name { writer, suffix, .. } = &self.indexes[number].0;
+            if !writers.contains(&(writer, suffix))
+                && let record = self.read(number, at)?
+                && record.tags().contains(&tag)
+            {
+                writers.insert((writer, suffix));
+                jobs.extend(record.job());
             }
         }
-        Ok(None)
+        jobs.reverse();
+        Ok(jobs)
     }
 
     /// The records with a tag in the range, oldest first. A job's ID is a tag of all its records.
@@ -95,8 +105,8 @@ impl History {
 
     /// All the records of each segment, oldest first.
     pub fn segments(&self) -> impl Iterator<Item = Result<Vec<Record>>> {
-        self.indexes.keys().map(|&number| {
-            let segment = Segment::open(&*self.dir, number)?;
+        self.indexes.iter().map(|(name, _)| {
+            let segment = Segment::open(&*self.dir, name)?;
             let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
             Ok(records.into_iter().map(|(_, record)| record).collect())
         })
@@ -104,12 +114,28 @@ impl History {
 
     /// The jobs by when they became known, newest first. It reads one record for each.
     pub fn newest_jobs(&self) -> impl Iterator<Item = Result<JobId>> {
-        let firsts = self.indexes.iter().rev().flat_map(move |(&number, rows)| {
+        let mut writers = BTreeMap::<_, Vec<_>>::new();
+        for (number, (name, _)) in self.indexes.iter().enumerate().rev() {
+            writers.entry(name.writer).or_default().push(number);
+        }
+        // A job that was made elsewhere has no time, and keeps its place among its writer's.
+        let age = |job: &Result<(JobId, Option<u64>)>| job.as_ref().ok()?.1.map(Reverse);
+        let each = writers.into_values().map(|segments| self.newest_in(segments));
+        each.kmerge_by(move |one, other| age(one) < age(other)).map_ok(|(job, _)| job)
+    }
+
+    /// The same for some segments, which are given newest first, with when each request was made.
+    fn newest_in(
+        &self,
+        segments: Vec<usize>,
+    ) -> impl Iterator<Item = Result<(JobId, Option<u64>)>> {
+        let firsts = segments.into_iter().flat_map(move |number| {
             // A job that was carried forward belongs to the segment where it began.
             let is_new = move |row: &&Row| {
-                let mut older = self.indexes.range(..number);
-                older.all(|(_, rows)| rows.binary_search_by_key(&tag(row), tag).is_err())
+                let mut older = self.indexes[..number].iter();
+                older.all(|(_, it)| it.rows.binary_search_by_key(&tag(row), tag).is_err())
             };
+            let rows = &self.indexes[number].1.rows;
             let firsts = rows.chunk_by(|a, b| tag(a) == tag(b)).map(|rows| &rows[0]);
             let mut firsts: Vec<_> = firsts.collect();
             firsts.sort_unstable_by_key(|row| Reverse(offset(row)));
@@ -119,7 +145,8 @@ impl History {
             offsets.filter(move |&at| last.replace(at) != Some(at)).map(move |at| (number, at))
         });
         firsts.filter_map(|(number, offset)| match self.read(number, offset) {
-            Ok(Record::Job(job, _)) => Some(Ok(job)),
+            Ok(Record::Job(job, Fact::Request { made_ms, .. })) => Some(Ok((job, Some(made_ms)))),
+            Ok(Record::Job(job, _)) => Some(Ok((job, None))),
             other => other.err().map(Err),
         })
     }
@@ -130,9 +157,10 @@ impl History {
         let left = self.searches_left.get().checked_sub(self.indexes.len());
         let mut places: Vec<_> = if let Some(left) = left {
             self.searches_left.set(left);
-            let found = self.indexes.iter().flat_map(|(&number, rows)| {
-                between(rows, first, last, tag).iter().map(move |row| (number, offset(row)))
-            });
+            let found =
+                self.indexes.iter().enumerate().flat_map(|(number, (_, Index { rows, .. }))| {
+                    between(rows, first, last, tag).iter().map(move |row| (number, offset(row)))
+                });
             found.collect()
         } else {
             let merged = self.merged.get_or_init(|| self.merge());
@@ -143,7 +171,7 @@ impl History {
     }
 
     fn merge(&self) -> Vec<(u64, Place)> {
-        let rows = self.indexes.iter().flat_map(|(&number, rows)| {
+        let rows = self.indexes.iter().enumerate().flat_map(|(number, (_, Index { rows, .. }))| {
             rows.iter().map(move |row| (tag(row), (number, offset(row))))
         });
         let mut merged: Vec<_> = rows.collect();
@@ -152,10 +180,10 @@ impl History {
         merged
     }
 
-    fn read(&self, number: u64, offset: u64) -> Result<Record> {
+    fn read(&self, number: usize, offset: u64) -> Result<Record> {
         let segment = match self.open.take() {
             Some((open, segment)) if open == number => segment,
-            _ => Segment::open(&*self.dir, number)?,
+            _ => Segment::open(&*self.dir, &self.indexes[number].0)?,
         };
         let record = segment.read(offset);
         self.open.set(Some((number, segment)));
@@ -163,55 +191,8 @@ impl History {
     }
 }
 
-pub fn forget_index(dir: &dyn Folder, number: u64) {
-    let _ = dir.remove(&index_name(number));
-}
-
-pub fn index(dir: &dyn Folder, number: u64) -> Result<Vec<Row>> {
-    let segment = Segment::open(dir, number)?;
-    let len = segment.file.size().at(&segment.path)?;
-    let head = [&[INDEX_VERSION][..], &len.to_le_bytes()].concat();
-    if let Ok(bytes) = dir.read(&index_name(number))
-        && let Some(rows) =
-            checksum::verify(&bytes, crc32_le).and_then(|it| it.strip_prefix(&*head))
-    {
-        return Ok(rows.as_chunks().0.to_vec());
-    }
-    let mut rows = Vec::new();
-    for (offset, record) in segment.scan(HEADER_BYTES, segment.header()?)?.records {
-        rows.extend(record.tags().iter().map(|tag| row(tag, offset)));
-    }
-    rows.sort_unstable();
-    let bytes = checksum::append([&head, rows.as_flattened()].concat(), crc32_le);
-    // An index must not outlast the records that it points to. On a full disk, do without.
-    let _ = segment.file.sync().and_then(|()| {
-        let file = dir.create(&index_name(number))?;
-        file.resize(0).and_then(|()| file.write(0, &bytes, Access::Cached))
-    });
-    Ok(rows)
-}
-
-fn index_name(number: u64) -> String {
-    segment::name(number) + ".index"
-}
-
 /// The part of `sorted` with tags from `first` to `last`.
 fn between<T>(sorted: &[T], first: u64, last: u64, tag: impl Fn(&T) -> u64) -> &[T] {
     let rest = &sorted[sorted.partition_point(|row| tag(row) < first)..];
     &rest[..rest.iter().take_while(|row| tag(row) <= last).count()]
-}
-
-fn row(tag: &Hash, offset: u64) -> Row {
-    let mut row = [0; 16];
-    row[..8].copy_from_slice(&tag.0[..8]);
-    row[8..].copy_from_slice(&offset.to_be_bytes());
-    row
-}
-
-fn tag(row: &Row) -> u64 {
-    (u128::from_be_bytes(*row) >> 64) as u64
-}
-
-fn offset(row: &Row) -> u64 {
-    u128::from_be_bytes(*row) as u64
 }

@@ -1,6 +1,6 @@
 //! Reading the outbox while another process holds it, so that a question joins no queue.
 
-use super::{HEADER_BYTES, Locked, Outbox, newest};
+use super::{HEADER_BYTES, Locked, Outbox};
 use crate::Result;
 use std::{thread::sleep, time::Duration};
 
@@ -25,7 +25,7 @@ impl Outbox {
             } else if is_free {
                 // On Windows, taking the lock again would wait for this process itself.
                 return view.read_to_end(header?).map(|()| view);
-            } else if !view.outbox.orphans.is_empty() {
+            } else if !view.outbox.orphans.is_empty() || view.outbox.changes()?.is_some() {
                 break;
             }
             let Some(header) = header.ok().and_then(|header| view.outbox.last_open(header)) else {
@@ -50,7 +50,7 @@ impl Outbox {
         let is_free = self.lock_segment(false)?;
         let is_readable = is_free
             || self.segment.header().is_ok_and(|header| !header.closed)
-            || newest(&*self.dir)? > self.number;
+            || self.successor()?.is_some();
         Ok(is_readable.then_some(is_free))
     }
 

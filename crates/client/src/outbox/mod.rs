@@ -1,38 +1,54 @@
 //! The durable log of a client's records, shared by all processes that use one home.
 //!
-//! Only the newest segment is written, or read at start. Whoever holds its file lock first reads
-//! what others have added. Once it is mostly finished jobs, a new one begins with a copy of what is
-//! still live, and the old one becomes [`History`]. Many live jobs are [`Parked`] there instead.
+//! A home may be copied to other machines and back, so each [`Writer`] has segments of its own. Only
+//! its newest is written, or read at start. Whoever holds the lock first reads what others have added
+//! there, and merges what the [`Survey`] finds elsewhere. Once the segment is mostly finished jobs, a
+//! new one begins with a copy of what is still live, and the old one becomes [`History`]. Many live
+//! jobs are [`Parked`] there instead.
 
 mod contention;
 mod history;
+mod index;
+mod locks;
 mod look;
+mod manifest;
+mod name;
 mod parked;
+mod repair;
 mod replaced;
 mod segment;
 mod settled;
+mod survey;
 #[cfg(test)]
 mod tests;
 
 pub use contention::Contention;
 pub use history::History;
 pub use parked::Parked;
+pub use repair::repair;
+pub use survey::Gains;
 
 use crate::{Error, Result, core::Record, error::At};
-use sealrun_protocol::JobId;
-use sealrun_storage::folder::{Access, Folder, OpenFile, RealFolder};
-use segment::{HEADER_BYTES, Header, Segment};
-use std::{collections::HashSet, path::Path, sync::Arc};
+use locks::Locks;
+use name::{Name, Writer};
+use sealrun_protocol::{Hash, JobId};
+use sealrun_storage::folder::{Access, Folder, RealFolder};
+use segment::{Extent, HEADER_BYTES, Header, Segment};
+use std::{
+    collections::{BTreeSet, HashSet},
+    path::Path,
+    sync::Arc,
+};
+use survey::{Changes, Survey};
 
 pub struct Outbox {
     dir: Arc<dyn Folder>,
-    number: u64,
+    writer: Writer,
+    name: Name,
     segment: Segment,
-    /// The segment, opened anew for each lock. A forked child shares the files that were open at the
-    /// fork, and would keep a lock on one of those after this process had been killed.
-    lock_file: Option<Box<dyn OpenFile>>,
-    /// From the first try at a lock until it is given up. All tries must use one file.
-    is_locking: bool,
+    /// From the first try at a turn until it is given up.
+    locks: Option<Locks>,
+    survey: Survey,
     /// How far this process has read or written the segment.
     len: u64,
     jobs: HashSet<JobId>,
@@ -58,6 +74,7 @@ pub struct Locked<'a> {
     pub is_held: bool,
     /// Without the lock: what follows `news` and is not synced. It will come again, or be undone.
     pub tail: Vec<Record>,
+    changes: Option<Changes>,
 }
 
 impl Outbox {
@@ -68,21 +85,18 @@ impl Outbox {
     }
 
     pub fn open_in(dir: Arc<dyn Folder>, contention: Arc<Contention>) -> Result<Self> {
-        let mut number = newest(&*dir)?;
-        if number == 0 {
-            let _lock = contention.during(|| dir.lock()).locking(dir.path())?;
-            if newest(&*dir)? == 0 {
-                Segment::create(&*dir, 1, &[])?;
-            }
-            number = newest(&*dir)?;
-        }
-        let (segment, jobs) = (Segment::open(&*dir, number)?, HashSet::new());
+        // First, since a write can give a folder in a container's image another inode.
+        dir.create(locks::SHARED).at(dir.path())?;
+        let writer = Writer::of(&*dir)?;
+        let name = begin(&*dir, writer, &contention)?;
+        let (segment, jobs) = (Segment::open(&*dir, &name)?, HashSet::new());
         Ok(Self {
+            survey: Survey::new(dir.clone(), writer),
             dir,
-            number,
+            writer,
+            name,
             segment,
-            lock_file: None,
-            is_locking: false,
+            locks: None,
             len: HEADER_BYTES,
             jobs,
             history: None,
@@ -99,24 +113,40 @@ impl Outbox {
         Ok(locked.hold(wait)?.then_some(locked))
     }
 
-    /// The file that is open already serves if a repair has removed its name, or descriptors are short.
     fn lock_segment(&mut self, wait: bool) -> Result<bool> {
-        if !std::mem::replace(&mut self.is_locking, true) {
-            self.lock_file = self.dir.edit(&segment::name(self.number)).ok();
-        }
-        self.lock_file.as_ref().unwrap_or(&self.segment.file).lock(wait).locking(&self.segment.path)
+        let locks = match &mut self.locks {
+            Some(locks) => locks,
+            none => none.insert(Locks::open(&*self.dir, &self.name, self.survey.is_alone())?),
+        };
+        locks.take(&self.segment, wait)
     }
 
-    /// Closing the file would not give up its lock while a forked child has it open too.
     fn unlock_segment(&mut self) -> Result<()> {
-        self.is_locking = false;
-        self.lock_file.take().as_ref().unwrap_or(&self.segment.file).unlock().at(&self.segment.path)
+        self.locks.take().map_or(Ok(()), |locks| locks.release(&self.segment))
     }
 
-    fn move_to(&mut self, number: u64) -> Result<()> {
+    /// This writer's newest segment, unless that is the present one.
+    fn successor(&self) -> Result<Option<Name>> {
+        Ok(newest(&*self.dir, self.writer)?.filter(|newest| *newest > self.name))
+    }
+
+    /// If descriptors are too short to tell, a writer that was alone goes on.
+    fn changes(&mut self) -> Result<Option<Changes>> {
+        match self.survey.changes(&self.name) {
+            Err(Error::Io { cause, .. })
+                if sealrun_storage::os::lacks_descriptors(&cause) && self.survey.is_alone() =>
+            {
+                Ok(None)
+            }
+            changes => changes,
+        }
+    }
+
+    fn move_to(&mut self, name: Name, writer: Writer) -> Result<()> {
         self.unlock_segment()?;
-        self.segment = Segment::open(&*self.dir, number)?;
-        (self.number, self.len, self.history) = (number, HEADER_BYTES, None);
+        self.segment = Segment::open(&*self.dir, &name)?;
+        self.survey = Survey::new(self.dir.clone(), writer);
+        (self.name, self.writer, self.len, self.history) = (name, writer, HEADER_BYTES, None);
         (self.parked, self.has_gap) = (None, true);
         self.jobs.clear();
         Ok(())
@@ -130,7 +160,7 @@ impl Outbox {
 impl<'a> Locked<'a> {
     fn new(outbox: &'a mut Outbox) -> Self {
         let (news, tail, has_gap) = (Vec::new(), Vec::new(), outbox.has_gap);
-        Self { outbox, news, moved: false, has_gap, is_held: true, tail }
+        Self { outbox, news, moved: false, has_gap, is_held: true, tail, changes: None }
     }
 
     /// Takes the lock of the newest segment, and reads to its end.
@@ -152,6 +182,8 @@ impl<'a> Locked<'a> {
     /// With the lock held.
     fn read_to_end(&mut self, header: Header) -> Result<()> {
         self.moved = self.outbox.len == HEADER_BYTES;
+        // Before any record is taken in, since a failed lock hands over none.
+        self.changes = self.outbox.changes()?;
         self.catch_up(header)?;
         self.adopt_orphans()?;
         self.outbox.has_gap = false;
@@ -164,13 +196,10 @@ impl<'a> Locked<'a> {
         if header.as_ref().is_ok_and(|header| !header.closed) {
             return self.follow_replacement();
         }
-        let number = newest(&*self.outbox.dir)?;
-        if number <= self.outbox.number {
-            return self.follow_replacement();
-        }
-        let is_next = number == self.outbox.number + 1;
+        let Some(name) = self.outbox.successor()? else { return self.follow_replacement() };
+        let is_next = name == self.outbox.name.next();
         self.finish_segment(header.as_ref().ok().copied().filter(|_| is_next));
-        self.outbox.move_to(number).map(|()| true)
+        self.outbox.move_to(name, self.outbox.writer).map(|()| true)
     }
 
     /// Whether the newest segment has the job. A job's first record there must say what it is.
@@ -206,44 +235,73 @@ impl<'a> Locked<'a> {
     }
 
     /// Begins a new segment with the `carried` records, and gives up the lock.
-    pub fn roll(mut self, carried: &[Record], parked: &[Parked]) -> Result<()> {
-        let is_changed = *self.parked()? != *parked;
+    pub fn roll(self, carried: &[Record], parked: &[Parked]) -> Result<()> {
         self.outbox.parked = None;
-        let Outbox { dir, number, segment, .. } = &*self.outbox;
+        let Outbox { dir, name, segment, survey, .. } = &*self.outbox;
         // Closed first: after a crash in between, the next holder finds no successor and reopens it.
         let header = segment.header()?;
         self.outbox.note_settled(header, header.synced);
         segment.set_header(Header { closed: true, ..header })?;
         // What is parked, and what is not carried, rests on what this segment says of each job.
         segment.sync()?;
-        if is_changed {
-            parked::save(&**dir, parked)?;
+        survey.note_roll((name, segment.extent()?), parked)?;
+        Segment::create(&**dir, &name.next(), carried)?;
+        index::Index::of(&**dir, name, None).map(drop)
+    }
+
+    /// What has yet to be merged, if anything. [`Locked::note_merge`] must then follow.
+    pub fn gains(&mut self) -> Result<Option<Gains>> {
+        let Some(changes) = &mut self.changes else { return Ok(None) };
+        let Outbox { history, parked, dir, name, jobs, .. } = &mut *self.outbox;
+        let mut gains = changes.read(&**dir)?;
+        if let Some(rows) = changes.parked.take() {
+            *parked = Some(rows.into());
+            // Another writer's manifest does not say that this one's jobs are up to date.
+            gains.jobs.extend(BTreeSet::from_iter(jobs.iter()));
         }
-        Segment::create(&**dir, number + 1, carried)?;
-        history::index(&**dir, *number).map(drop)
+        *history = history.take().map(|it| History::open(dir, name, Some(it))).transpose()?;
+        Ok(Some(gains))
+    }
+
+    /// Every live job is now in the newest segment, or among these.
+    pub fn note_merge(&mut self, rows: Vec<Parked>) -> Result<()> {
+        let Outbox { survey, segment, name, parked, .. } = &mut *self.outbox;
+        let changes = self.changes.take().expect("there were gains");
+        segment.sync()?;
+        survey.note_merge(changes, (name, segment.extent()?), &rows)?;
+        *parked = Some(rows.into());
+        Ok(())
+    }
+
+    /// Differs whenever the segments of earlier releases do, as when another machine's arrive.
+    pub fn digest_of_earlier_releases(&self) -> Result<Hash> {
+        let dir = &*self.outbox.dir;
+        let names = Name::all(dir)?.into_iter().filter(|name| name.writer.is_none());
+        let lines = names.map(|name| Ok(format!("{name} {}\n", Extent::of(dir, &name)?)));
+        Ok(Hash::of(lines.collect::<Result<String>>()?.as_bytes()))
     }
 
     pub fn parked(&mut self) -> Result<Arc<[Parked]>> {
-        let Outbox { parked, dir, .. } = &mut *self.outbox;
+        let Outbox { parked, dir, writer, .. } = &mut *self.outbox;
         Ok(match parked {
             Some(rows) => rows.clone(),
-            None => parked.insert(parked::load(&**dir)?.into()).clone(),
+            None => parked.insert(manifest::parked(&**dir, *writer)?.into()).clone(),
         })
     }
 
     pub fn history(&mut self) -> Result<&History> {
-        let Outbox { history, dir, number, .. } = &mut *self.outbox;
+        let Outbox { history, dir, name, .. } = &mut *self.outbox;
         Ok(match history {
             Some(history) => history,
-            None => history.insert(History::open(dir, *number)?),
+            None => history.insert(History::open(dir, name, None)?),
         })
     }
 
     /// Reads the end of a segment that is closed, if that is all that this process has missed.
     fn finish_segment(&mut self, header: Option<Header>) {
-        let Outbox { segment, len, dir, number, .. } = &*self.outbox;
+        let Outbox { segment, len, dir, name, .. } = &*self.outbox;
         match header.and_then(|header| segment.scan(*len, header).ok()) {
-            Some(scan) if !scan.is_torn && dir.open(&segment::name(*number)).is_ok() => {
+            Some(scan) if !scan.is_torn && dir.open(&name.to_string()).is_ok() => {
                 self.news.extend(scan.records.into_iter().map(|(_, record)| record));
             }
             _ => self.has_gap = true,
@@ -294,49 +352,23 @@ impl Drop for Locked<'_> {
     }
 }
 
-/// Rewrites each damaged segment with its readable records, and keeps the original beside it.
-pub fn repair(dir: &dyn Folder, wall_ms: u64) -> Result<u64> {
-    let (mut all_lost, active) = (0, newest(dir)?);
-    for number in numbers(dir)? {
-        let (segment, name) = (Segment::open(dir, number)?, segment::name(number));
-        let path = &segment.path.clone();
-        segment.file.lock(true).locking(path)?;
-        match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
-            Err(Error::Damaged { .. }) => {}
-            // Its index may name records that follow the synced length.
-            Ok(scan) if scan.is_torn && number < active => {}
-            other => {
-                other?;
-                continue;
-            }
-        }
-        let bytes = dir.read(&name).at(path)?;
-        let (records, lost) = segment.salvage(&bytes)?;
-        all_lost += lost;
-        dir.replace(&format!("{name}.damaged"), &bytes).at(path)?;
-        if number == active {
-            // A new number sends the processes that have the old file open to the new one.
-            Segment::create(dir, number + 1, &records)?;
-            segment.set_header(Header { synced: HEADER_BYTES, closed: true })?;
-            dir.remove(&name).at(path)?;
-        } else {
-            // Not every file system on Windows can replace a file that is open.
-            drop(segment);
-            history::forget_index(dir, number);
-            Segment::create(dir, number, &records)?;
-        }
+/// The writer's newest segment, which is made if it has none.
+fn begin(dir: &dyn Folder, writer: Writer, contention: &Contention) -> Result<Name> {
+    if let Some(name) = newest(dir, writer)? {
+        return Ok(name);
     }
-    parked::repair(dir, wall_ms).map(|()| all_lost)
+    let _lock = contention.during(|| dir.lock()).locking(dir.path())?;
+    if let Some(name) = newest(dir, writer)? {
+        return Ok(name);
+    }
+    let files = dir.names().at(dir.path())?;
+    // The caches of earlier releases.
+    let unused = files.iter().filter(|file| *file == "parked" || file.ends_with(".index"));
+    unused.for_each(|file| _ = dir.remove(file));
+    let name = Name::new(Name::among(&files).last().map_or(0, |it| it.number) + 1, writer);
+    Segment::create(dir, &name, &[]).map(|()| name)
 }
 
-/// In order.
-fn numbers(dir: &dyn Folder) -> Result<Vec<u64>> {
-    let names = dir.names().at(dir.path())?;
-    let mut numbers = Vec::from_iter(names.iter().filter_map(|name| name.parse::<u64>().ok()));
-    numbers.sort_unstable();
-    Ok(numbers)
-}
-
-fn newest(dir: &dyn Folder) -> Result<u64> {
-    Ok(numbers(dir)?.pop().unwrap_or(0))
+fn newest(dir: &dyn Folder, writer: Writer) -> Result<Option<Name>> {
+    Ok(Name::all(dir)?.into_iter().rfind(|name| name.is_by(writer)))
 }

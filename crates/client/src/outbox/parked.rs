@@ -1,29 +1,14 @@
-//! The list of live jobs that were left in closed segments, so that a start need not read them.
+//! A live job that was left in history, so that a start need not read it.
 //!
 //! ```text
-//! file   version (1), rows, CRC-32 of those (4)
-//! row    job (32), unused (8), work (8), expiry (8), open (1)
+//! row   job (32), work (8), expiry (8), open (1)
 //! ```
-//! Numbers are little-endian. It may name jobs that have since ended in the newest segment.
+//! Numbers are little-endian. A row may name a job that has since ended.
 
-use super::{
-    numbers,
-    segment::{HEADER_BYTES, Segment},
-};
-use crate::{
-    Error, Result,
-    core::{Book, work_tag},
-    error::At,
-};
+use crate::core::{Book, work_tag};
 use sealrun_protocol::{Hash, JobId};
-use sealrun_storage::{
-    checksum::{self, crc32_le},
-    folder::{Folder, unless_missing},
-};
 
-const NAME: &str = "parked";
-const VERSION: u8 = 1;
-const ROW_BYTES: usize = 57;
+const ROW_BYTES: usize = 49;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parked {
@@ -51,46 +36,15 @@ impl Parked {
         u64::from_le_bytes(std::array::from_fn(|index| tag.0[index]))
     }
 
-    fn decode(row: &[u8; ROW_BYTES]) -> Self {
+    pub(super) fn decode(row: &[u8; ROW_BYTES]) -> Self {
         let number = |at: usize| u64::from_le_bytes(std::array::from_fn(|index| row[at + index]));
         let job = JobId(*row.first_chunk().expect("a row is longer"));
-        Self { job, work: number(40), expiry_ms: number(48), is_open: row[56] != 0 }
+        Self { job, work: number(32), expiry_ms: number(40), is_open: row[48] != 0 }
     }
-}
 
-/// Oldest first.
-pub fn load(dir: &dyn Folder) -> Result<Vec<Parked>> {
-    let path = dir.path().join(NAME);
-    let Some(bytes) = unless_missing(dir.read(NAME)).at(&path)? else { return Ok(Vec::new()) };
-    match checksum::verify(&bytes, crc32_le) {
-        Some([VERSION, rows @ ..]) => Ok(rows.as_chunks().0.iter().map(Parked::decode).collect()),
-        _ => Err(Error::Damaged { path, offset: 0 }),
+    pub(super) fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.job.0);
+        bytes.extend([self.work, self.expiry_ms].map(u64::to_le_bytes).as_flattened());
+        bytes.push(self.is_open.into());
     }
-}
-
-pub fn save(dir: &dyn Folder, rows: &[Parked]) -> Result<()> {
-    let mut bytes = vec![VERSION];
-    for row in rows {
-        bytes.extend(row.job.0);
-        bytes.extend([0, row.work, row.expiry_ms].map(u64::to_le_bytes).as_flattened());
-        bytes.push(row.is_open.into());
-    }
-    dir.replace(NAME, &checksum::append(bytes, crc32_le)).at(&dir.path().join(NAME))
-}
-
-/// Makes a damaged list again, from segments that are sound.
-pub fn repair(dir: &dyn Folder, wall_ms: u64) -> Result<()> {
-    if !matches!(load(dir), Err(Error::Damaged { .. })) {
-        return Ok(());
-    }
-    let mut rows = Vec::<Parked>::new();
-    for number in numbers(dir)? {
-        let (segment, mut book) = (Segment::open(dir, number)?, Book::default());
-        let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
-        records.into_iter().for_each(|(_, record)| book.apply(record));
-        rows.retain(|row| book.job(row.job).is_none());
-        let live = book.live(wall_ms);
-        rows.extend(live.into_iter().map(|job| Parked::of(&book, job)));
-    }
-    save(dir, &rows)
 }

@@ -1,8 +1,8 @@
 //! A tool that synchronises or restores a home puts other files in place of those that a process has
 //! open. What the process then wrote to its own would be seen by nobody, and so stop no second run.
 
-use super::{HEADER_BYTES, Locked, Outbox, newest, segment};
-use crate::{Result, core::Record};
+use super::{HEADER_BYTES, Locked, Name, Outbox, Writer, begin};
+use crate::{Error, Result, core::Record};
 use sealrun_protocol::{Hash, codec};
 use sealrun_storage::folder::unless_missing;
 use std::collections::HashSet;
@@ -12,7 +12,7 @@ impl Outbox {
     fn is_replaced(&self) -> bool {
         let is_named = unless_missing(self.segment.file.is_at(&self.segment.path));
         // A roll closes the header before it makes the successor.
-        let is_overtaken = self.dir.open(&segment::name(self.number + 1)).is_ok()
+        let is_overtaken = self.dir.open(&self.name.next().to_string()).is_ok()
             && self.segment.header().is_ok_and(|header| !header.closed);
         is_overtaken || is_named.is_ok_and(|it| it != Some(true))
     }
@@ -24,9 +24,14 @@ impl Locked<'_> {
         if !self.outbox.is_replaced() {
             return Ok(false);
         }
-        let Outbox { segment, dir, .. } = &*self.outbox;
+        let Outbox { segment, dir, contention, .. } = &*self.outbox;
         let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
-        self.outbox.move_to(newest(&**dir)?)?;
+        if Name::all(&**dir)?.is_empty() {
+            return Err(Error::NoHome(dir.path().into()));
+        }
+        // The folder itself may be another.
+        let writer = Writer::of(&**dir)?;
+        self.outbox.move_to(begin(&**dir, writer, contention)?, writer)?;
         let records = records.into_iter().map(|(_, record)| record);
         self.outbox.orphans.extend(records.filter(|record| record.job().is_some()));
         self.has_gap = true;

@@ -8,14 +8,16 @@
 //! and is itself synced before anything is sent. So a bad record before it is damage, and one after
 //! it is a torn write that nobody acted on.
 
+use super::Name;
 use crate::{Error, Result, core::Record, error::At};
+use minicbor::{Decode, Encode};
 use sealrun_protocol::{codec, limits::MAX_MESSAGE_BYTES};
 use sealrun_storage::{
     checksum::{self, crc32, crc32_le},
     folder::{Access::Cached, Folder, OpenFile},
     frames,
 };
-use std::{io, path::PathBuf};
+use std::{fmt, io, path::PathBuf};
 
 pub const HEADER_BYTES: u64 = 21;
 const MAGIC: &[u8; 7] = b"sealbox";
@@ -23,6 +25,8 @@ const VERSION: u8 = 1;
 const FRAME_BYTES: usize = 8;
 /// Enough to get most records with one read.
 const USUAL_RECORD_BYTES: usize = 1024;
+/// Enough to hold a job's ID or a signature.
+const MARK_BYTES: u64 = 128;
 
 pub struct Segment {
     pub path: PathBuf,
@@ -36,6 +40,16 @@ pub struct Header {
     pub closed: bool,
 }
 
+/// Tells a file from what it was earlier, and from another that a tool has put in its place.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct Extent {
+    #[n(0)]
+    pub size: u64,
+    /// The CRC-32 of its last bytes.
+    #[n(1)]
+    mark: u32,
+}
+
 /// The records from some offset up to the first bad one.
 pub struct Scan {
     pub records: Vec<(u64, Record)>,
@@ -44,17 +58,18 @@ pub struct Scan {
 }
 
 impl Segment {
-    pub fn open(dir: &dyn Folder, number: u64) -> Result<Self> {
-        let path = dir.path().join(name(number));
-        Ok(Self { file: dir.edit(&name(number)).at(&path)?, path })
+    pub fn open(dir: &dyn Folder, name: &Name) -> Result<Self> {
+        let name = name.to_string();
+        let path = dir.path().join(&name);
+        Ok(Self { file: dir.edit(&name).at(&path)?, path })
     }
 
     /// Makes the whole file at once, durably. It begins closed, since others can find it before its
     /// name is synced.
-    pub fn create(dir: &dyn Folder, number: u64, records: &[Record]) -> Result<()> {
+    pub fn create(dir: &dyn Folder, name: &Name, records: &[Record]) -> Result<()> {
         let body = frames(records);
         let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: true };
-        let (name, bytes) = (name(number), [header.encode(), body].concat());
+        let (name, bytes) = (name.to_string(), [header.encode(), body].concat());
         dir.replace(&name, &bytes).at(&dir.path().join(name))
     }
 
@@ -71,6 +86,14 @@ impl Segment {
         }
         let synced = u64::from_le_bytes(fields[8..16].try_into().expect("8 bytes"));
         Ok(Header { synced, closed: fields[16] != 0 })
+    }
+
+    pub fn extent(&self) -> Result<Extent> {
+        Extent::whole(&*self.file).at(&self.path)
+    }
+
+    pub fn begins_with(&self, earlier: Extent) -> bool {
+        Extent::up_to(&*self.file, earlier.size).is_ok_and(|it| it == earlier)
     }
 
     pub fn set_header(&self, header: Header) -> Result<()> {
@@ -150,8 +173,27 @@ impl Header {
     }
 }
 
-pub fn name(number: u64) -> String {
-    format!("{number:08}")
+impl Extent {
+    pub fn of(dir: &dyn Folder, name: &Name) -> Result<Self> {
+        let name = name.to_string();
+        dir.open(&name).and_then(|file| Self::whole(&*file)).at(&dir.path().join(name))
+    }
+
+    fn whole(file: &dyn OpenFile) -> io::Result<Self> {
+        Self::up_to(file, file.size()?)
+    }
+
+    fn up_to(file: &dyn OpenFile, size: u64) -> io::Result<Self> {
+        let len = size.saturating_sub(HEADER_BYTES).min(MARK_BYTES);
+        let bytes = &mut [0; MARK_BYTES as usize][..len as usize];
+        file.read(size - len, bytes, Cached).map(|()| Self { size, mark: crc32(&[bytes]) })
+    }
+}
+
+impl fmt::Display for Extent {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{:08x}", self.size, self.mark)
+    }
 }
 
 pub fn frames(records: &[Record]) -> Vec<u8> {

@@ -3,13 +3,12 @@
 //! Readers then need not wait for a writer that is suspended. The note is never synced, and without
 //! it they only wait.
 
-use super::{Outbox, segment::Header};
+use super::{Outbox, Writer, segment::Header};
 use sealrun_storage::{
     checksum::{self, crc32_le},
-    folder::Access::Cached,
+    folder::{Access::Cached, Folder},
 };
 
-const NAME: &str = ".settled";
 /// The segment's number, the closed header's length, the settled length, and their CRC-32.
 const BYTES: usize = 28;
 
@@ -17,7 +16,7 @@ impl Outbox {
     /// Call it before `present` is replaced by a closed header with this length.
     pub(super) fn note_settled(&self, present: Header, synced: u64) {
         if !present.closed {
-            let fields = [self.number, synced, present.synced].map(u64::to_le_bytes).concat();
+            let fields = [self.name.number, synced, present.synced].map(u64::to_le_bytes).concat();
             self.write_note(&checksum::append(fields, crc32_le));
         }
     }
@@ -32,14 +31,22 @@ impl Outbox {
         if !header.closed {
             return Some(header);
         }
-        let note = self.dir.read(NAME).ok()?;
+        let note = self.dir.read(&file(self.writer)).ok()?;
         let (fields, []) = checksum::verify(&note, crc32_le)?.as_chunks() else { return None };
         let [number, synced, settled] = <[_; 3]>::try_from(fields).ok()?.map(u64::from_le_bytes);
-        let is_current = (number, synced) == (self.number, header.synced);
+        let is_current = (number, synced) == (self.name.number, header.synced);
         is_current.then_some(Header { synced: settled, closed: false })
     }
 
     fn write_note(&self, bytes: &[u8]) {
-        let _ = self.dir.create(NAME).and_then(|file| file.write(0, bytes, Cached));
+        let _ = self.dir.create(&file(self.writer)).and_then(|file| file.write(0, bytes, Cached));
     }
+}
+
+pub fn remove_note(dir: &dyn Folder, writer: Writer) {
+    let _ = dir.remove(&file(writer));
+}
+
+fn file(writer: Writer) -> String {
+    format!("{writer}.settled")
 }

@@ -17,8 +17,12 @@ pub fn note_sync(path: &Path) {
     SYNCED.with_borrow_mut(|all| all.push(fs::read(path).unwrap()));
 }
 
+fn name(dir: &Path, number: u64) -> Name {
+    Name::new(number, Writer::of(&*RealFolder::at(dir)).unwrap())
+}
+
 fn segment_path(dir: &Path, number: u64) -> PathBuf {
-    dir.join(segment::name(number))
+    dir.join(name(dir, number).to_string())
 }
 
 fn folder(dir: &TempDir) -> Arc<dyn Folder> {
@@ -43,7 +47,11 @@ fn statement(number: u8) -> Record {
 }
 
 fn lock(outbox: &mut Outbox) -> Locked<'_> {
-    outbox.lock(true).unwrap().unwrap()
+    let mut locked = outbox.lock(true).unwrap().unwrap();
+    if locked.gains().unwrap().is_some() {
+        locked.note_merge(Vec::new()).unwrap();
+    }
+    locked
 }
 
 fn read(dir: &TempDir) -> Result<Vec<Record>> {
@@ -122,7 +130,7 @@ fn a_request_whose_writer_died_before_the_sync_is_synced_by_its_reader() {
     fs::write(&path, &whole).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
     assert_eq!(
-        Segment::open(&*folder(&dir), 1).unwrap().header().unwrap().synced,
+        Segment::open(&*folder(&dir), &name(dir.path(), 1)).unwrap().header().unwrap().synced,
         whole.len() as u64
     );
 }
@@ -135,7 +143,7 @@ fn repair_keeps_the_records_on_both_sides_of_the_damage() {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(&path, &bytes).unwrap();
-    assert_eq!(repair(&*folder(&dir), 0).unwrap(), segment::frames(&[request(2)]).len() as u64);
+    assert_eq!(repair(&*folder(&dir)).unwrap(), segment::frames(&[request(2)]).len() as u64);
     lock(&mut running).append(&[request(4)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(3), request(4)]);
     assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), bytes);
@@ -174,7 +182,7 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
 #[test]
 fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
     let (dir, ..) = filled(&[request(1)]);
-    let segment = Segment::open(&*folder(&dir), 1).unwrap();
+    let segment = Segment::open(&*folder(&dir), &name(dir.path(), 1)).unwrap();
     segment.set_header(Header { closed: true, ..segment.header().unwrap() }).unwrap();
     lock(&mut Outbox::open(dir.path(), Default::default()).unwrap()).append(&[request(2)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
@@ -182,14 +190,14 @@ fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
 
 #[test]
 fn history_finds_jobs_with_a_good_a_bad_or_no_index() {
-    let (dir, path, _) = filled(&[request(1), request(2), statement(1)]);
+    let (dir, ..) = filled(&[request(1), request(2), statement(1)]);
     lock(&mut Outbox::open(dir.path(), Default::default()).unwrap()).roll(&[], &[]).unwrap();
-    let index = path.with_extension("index");
+    let index = fs::read_dir(dir.path().join("indexes")).unwrap().next().unwrap().unwrap().path();
     let spoil = || fs::write(&index, b"\x01 not what was written").unwrap();
     let changes: [&dyn Fn(); 3] = [&|| (), &spoil, &|| fs::remove_file(&index).unwrap()];
     for change in changes {
         change();
-        let history = History::open(&folder(&dir), 2).unwrap();
+        let history = History::open(&folder(&dir), &name(dir.path(), 2), None).unwrap();
         let (job, intent) = (Hash([1; 32]), Hash([!2; 32]));
         assert_eq!(history.records(&(job..=job)).unwrap(), [request(1), statement(1)]);
         assert_eq!(Vec::from_iter(history.find(&(intent..=intent)).unwrap()), [JobId([2; 32])]);

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use sealrun_protocol::Hash;
 
 use super::Attempt;
-use super::runs::{IMPORTED, Ran, Run, key_name, names};
+use super::runs::{File, IMPORTED, Ran, Run, key_name, names};
 use crate::Job;
 
 /// A sheet, arranged for that.
@@ -24,7 +24,7 @@ pub struct Rows {
 
 /// An earlier run that has some of the sheet's rows without keys.
 pub struct Overlap {
-    pub number: u64,
+    pub file: File,
     pub run: Run,
     matches: Vec<Match>,
     /// How many rows both have, with keys or without.
@@ -62,7 +62,7 @@ impl Rows {
         rows
     }
 
-    pub fn overlap(&self, number: u64, run: Run) -> Option<Overlap> {
+    pub fn overlap(&self, file: File, run: Run) -> Option<Overlap> {
         let (mut above, mut matches) = (HashMap::new(), Vec::new());
         for (at, ran) in run.rows.iter().enumerate() {
             let Some(&group) = ran.names.iter().find_map(|it| self.by_name.get(it)) else {
@@ -73,7 +73,7 @@ impl Rows {
         }
         let keyless = matches.iter().filter(|it| it.row.is_some()).count();
         let shared = keyless + run.keys.intersection(&self.keys).count();
-        (keyless > 0).then_some(Overlap { number, run, matches, shared })
+        (keyless > 0).then_some(Overlap { file, run, matches, shared })
     }
 
     /// Whether the run has all the sheet's rows.
@@ -92,7 +92,7 @@ impl Rows {
         let mut runs = Vec::from_iter(runs);
         runs.reverse();
         runs.sort_by_key(|it| Reverse(it.shared));
-        let replaced = HashSet::<_>::from_iter(runs.iter().flat_map(|it| &it.run.replaced));
+        let replaced = replaced(runs.iter().copied());
         let (mut kept, mut taken) = (vec![None; self.len], HashSet::new());
         for is_last_resort in [false, true] {
             let mut spares = BTreeMap::<_, Vec<_>>::new();
@@ -101,7 +101,7 @@ impl Rows {
                 let jobs =
                     jobs.filter(|(_, ran)| is_last_resort || !replaced.contains(&ran.intent));
                 // Replicates that were sent one by one are imported as runs of their own.
-                let mut is_needed = run.number == IMPORTED;
+                let mut is_needed = run.is_imported();
                 for (found, ran) in jobs.clone() {
                     let Some(row) = found.row.filter(|&row| kept[row].is_none()) else { continue };
                     kept[row] = taken.insert(ran.intent).then_some(ran);
@@ -124,6 +124,10 @@ impl Rows {
 }
 
 impl Overlap {
+    pub fn is_imported(&self) -> bool {
+        self.file.number == IMPORTED
+    }
+
     /// Whether the sheet has all the run's rows.
     pub fn is_whole(&self) -> bool {
         self.shared == self.run.count()
@@ -140,7 +144,7 @@ impl Overlap {
             0 => format!("row {first}"),
             more => format!("row {first} and {more} more"),
         };
-        if self.number == IMPORTED {
+        if self.is_imported() {
             return format!("{rows}, under an earlier release");
         }
         let Run { path, wall_ms, .. } = &self.run;
@@ -157,6 +161,15 @@ impl Overlap {
 /// The run that the sheet repeats or adds to. `earlier` is oldest first.
 pub fn continued(earlier: &[Overlap]) -> Option<&Overlap> {
     let last = earlier.last().filter(|last| last.is_whole())?;
+    let replaced = replaced(earlier);
+    if last.intents().any(|it| replaced.contains(&it) && !last.run.revived.contains(&it)) {
+        return None;
+    }
     let rows = HashSet::<_>::from_iter(last.rows());
     earlier.iter().flat_map(Overlap::rows).all(|row| rows.contains(&row)).then_some(last)
+}
+
+/// The jobs that these runs were meant to take the place of.
+pub fn replaced<'a>(runs: impl IntoIterator<Item = &'a Overlap>) -> HashSet<&'a Hash> {
+    runs.into_iter().flat_map(|it| &it.run.replaced).collect()
 }

@@ -18,7 +18,7 @@ use sealrun_storage::folder::Folder;
 
 use crate::Job;
 use choice::{Overlap, Rows};
-use runs::{IMPORTED, Ran, Run, Runs};
+use runs::{File, IMPORTED, Ran, Run, Runs};
 use upgrade::Traces;
 
 /// How many earlier runs an error lists.
@@ -50,20 +50,29 @@ pub struct Series {
     /// How many of those rows have been run before.
     pub kept: usize,
     /// The runs by `--again` whose end will be this one's.
-    open: Option<(Runs, Vec<u64>, Traces)>,
+    open: Option<(Runs, Vec<File>, Traces)>,
 }
 
 impl Series {
-    /// Whether the home has no record of runs, so that [`Series::import`] must come first.
-    pub fn lacks_runs(home: &dyn Folder) -> Result<bool> {
-        Runs::of(home).is_empty()
+    /// Whether [`Series::import`] must come first. `requests` is the home's
+    /// [`sealrun_client::Client::digest_of_earlier_releases`].
+    pub fn lacks_runs(home: &dyn Folder, requests: Hash) -> Result<bool> {
+        Ok(!Runs::of(home).has_imported(requests)?)
     }
 
-    /// Makes that record from the home's requests, which every release has kept.
-    pub fn import(home: &dyn Folder, past: Vec<Vec<PastRow>>) -> Result<()> {
-        let (store, runs) = (Runs::of(home), upgrade::runs(past));
+    /// Works out the runs that have no record from the home's requests, which every release has kept.
+    pub fn import(home: &dyn Folder, requests: Hash, past: Vec<Vec<PastRow>>) -> Result<()> {
+        let (store, mut runs) = (Runs::of(home), upgrade::runs(past));
         let _lock = store.lock()?;
-        if store.is_empty()? && !runs.is_empty() { store.save(IMPORTED, &runs) } else { Ok(()) }
+        let mut known = HashSet::new();
+        for file in store.files()? {
+            known.extend(store.load(file)?.into_iter().flat_map(|it| it.rows).map(|it| it.intent));
+        }
+        runs.retain(|run| run.rows.iter().any(|ran| !known.contains(&ran.intent)));
+        if !runs.is_empty() {
+            store.save(IMPORTED, &runs)?;
+        }
+        store.note_import(requests)
     }
 
     /// The run is on disk before any of its jobs can be.
@@ -73,15 +82,16 @@ impl Series {
         }
         let (store, rows) = (Runs::of(home), Rows::of(attempt));
         let _lock = store.lock()?;
-        let (numbers, mut earlier) = (store.numbers()?, Vec::new());
-        for &number in &numbers {
-            earlier
-                .extend(store.load(number)?.into_iter().filter_map(|it| rows.overlap(number, it)));
+        let (files, mut earlier) = (store.files()?, Vec::new());
+        for &file in &files {
+            earlier.extend(store.load(file)?.into_iter().filter_map(|it| rows.overlap(file, it)));
         }
+        // Two machines can give the same number.
+        earlier.sort_by_key(|it| (it.file.number, it.run.wall_ms));
         let traces = Traces::of(home, attempt.jobs)?;
         let is_unfinished =
             |it: &&Overlap| it.run.is_open && (rows.is_nested(it) || it.run.path == attempt.path);
-        let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.number));
+        let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.file));
         let is_again = attempt.rerun == Rerun::Again;
         ensure!(
             !is_again || open.is_empty() && !traces.is_open(),
@@ -100,10 +110,10 @@ impl Series {
 
         // An earlier run that has become this one needs no record of its own.
         let own = HashSet::<_>::from_iter(intents.iter().flatten());
-        let continued = choice::continued(&earlier).map(|it| it.number);
+        let continued = choice::continued(&earlier).map(|it| it.file);
         let merged = Vec::from_iter(earlier.iter().filter(|it| {
-            (continued == Some(it.number) || it.is_whole() && rows.is_within(it))
-                && it.number != IMPORTED
+            (continued == Some(it.file) || it.is_whole() && rows.is_within(it))
+                && !it.is_imported()
                 && it.run.rows.iter().all(|ran| own.contains(&ran.intent))
         }));
         let mut replaced =
@@ -117,22 +127,24 @@ impl Series {
             keys: rows.keys.clone(),
             rows: all.into_iter().flatten().collect(),
             replaced,
+            revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
             is_open: is_again || !open.is_empty(),
         };
-        if !merged.iter().any(|it| continued == Some(it.number) && it.run == run) {
-            let number = numbers.last().unwrap_or(&IMPORTED) + 1;
-            open.extend(run.is_open.then_some(number));
-            store.save(number, &[run])?;
-            merged.iter().for_each(|it| store.remove(it.number));
+        if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
+            let (number, is_open) =
+                (files.last().map_or(IMPORTED, |it| it.number) + 1, run.is_open);
+            let file = store.save(number, &[run])?;
+            open.extend(is_open.then_some(file));
+            merged.iter().for_each(|it| store.remove(it.file));
         }
         Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open, traces)) })
     }
 
     /// Lets `--again` begin another.
     pub fn finish(&self) {
-        if let Some((store, numbers, traces)) = &self.open {
+        if let Some((store, files, traces)) = &self.open {
             // If one stays open, `--again` only asks for one more resume.
-            numbers.iter().for_each(|&number| _ = store.close(number));
+            files.iter().for_each(|&file| _ = store.close(file));
             traces.close();
         }
     }
@@ -146,7 +158,7 @@ fn kept<'a>(
     traces: &Traces,
 ) -> Result<Vec<Option<&'a Ran>>> {
     let continued = choice::continued(earlier);
-    let own = continued.filter(|run| run.number != IMPORTED);
+    let own = continued.filter(|run| !run.is_imported());
     let kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
     let new =
         attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
@@ -163,7 +175,7 @@ fn kept<'a>(
     // An imported run may be any part of a sheet, so only a sheet that is unchanged goes on.
     let is_sole = || {
         let jobs = HashSet::<_>::from_iter(earlier.iter().flat_map(Overlap::intents));
-        earlier.iter().all(|it| it.number == IMPORTED && it.is_whole())
+        earlier.iter().all(|it| it.is_imported() && it.is_whole())
             && jobs.len() == kept.iter().flatten().count()
     };
     let is_unchanged = traces.has_run && new.is_empty();

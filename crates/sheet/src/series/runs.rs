@@ -1,8 +1,10 @@
 //! The home's record of the sheets that it has run.
 //!
-//! Files are numbered in the order of their runs. Each holds a list of runs in CBOR, and a CRC-32.
+//! Each file holds a list of runs in CBOR, and a CRC-32. Its name is a number, above all that were there,
+//! and a digest of its contents. So none ever changes, and the copies of a home can be merged.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -11,12 +13,18 @@ use sealrun_client::Work;
 use sealrun_protocol::job_key::{Case, form};
 use sealrun_protocol::{Address, Hash, codec};
 use sealrun_storage::checksum::{self, crc32_le};
-use sealrun_storage::folder::Folder;
+use sealrun_storage::folder::{Folder, unless_missing};
 
-/// The file of the runs that were worked out from the home's requests. Any other has one run.
+/// The number of the runs that were worked out from the home's requests. Any other file has one run.
 pub const IMPORTED: u64 = 0;
 
 pub struct Runs(Arc<dyn Folder>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct File {
+    pub number: u64,
+    digest: Hash,
+}
 
 #[derive(Default, PartialEq, Encode, Decode)]
 pub struct Run {
@@ -37,6 +45,10 @@ pub struct Run {
     /// not begin one more.
     #[n(5)]
     pub is_open: bool,
+    /// Its jobs that had been replaced when it took them. Only another machine can have replaced others
+    /// before it.
+    #[n(6)]
+    pub revived: BTreeSet<Hash>,
 }
 
 /// A row without a key.
@@ -66,51 +78,89 @@ impl Runs {
         lock().with_context(|| format!("cannot write in {}", self.0.path().display()))
     }
 
-    pub fn is_empty(&self) -> Result<bool> {
-        Ok(self.numbers()?.is_empty())
-    }
-
-    pub fn numbers(&self) -> Result<BTreeSet<u64>> {
+    pub fn files(&self) -> Result<BTreeSet<File>> {
         let names = self.0.names();
         let names = names.with_context(|| format!("cannot read {}", self.0.path().display()))?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+        Ok(names.iter().filter_map(|name| File::parse(name)).collect())
     }
 
-    pub fn load(&self, number: u64) -> Result<Vec<Run>> {
+    pub fn load(&self, file: File) -> Result<Vec<Run>> {
         let read = || -> Result<_> {
-            let bytes = self.0.read(&number.to_string())?;
-            Ok(minicbor::decode(checksum::verify(&bytes, crc32_le).context("it is damaged")?)?)
+            let bytes = self.0.read(&file.to_string())?;
+            let bytes = checksum::verify(&bytes, crc32_le).context("it is damaged")?;
+            let mut runs: Vec<Run> = minicbor::decode(bytes)?;
+            for run in runs.iter_mut().filter(|run| run.is_open) {
+                run.is_open = !self.has_mark(&file.end_mark())?;
+            }
+            Ok(runs)
         };
         read().with_context(|| {
             format!(
                 "cannot tell from {} whether this sheet has been run before. If it stays \
                  unreadable, remove its whole folder, which is then made again from the home's jobs",
-                self.shown(number)
+                self.shown(&file.to_string())
             )
         })
     }
 
-    pub fn save(&self, number: u64, runs: &[Run]) -> Result<()> {
+    pub fn save(&self, number: u64, runs: &[Run]) -> Result<File> {
         let mut bytes = Vec::new();
         codec::append(runs, &mut bytes);
-        let saved = self.0.replace(&number.to_string(), &checksum::append(bytes, crc32_le));
-        saved.with_context(|| format!("cannot write {}", self.shown(number)))
+        let file = File { number, digest: Hash::of(&bytes) };
+        self.write(&file.to_string(), &checksum::append(bytes, crc32_le)).map(|()| file)
     }
 
-    /// For a run that a later one contains, so that it does no harm if it stays.
-    pub fn remove(&self, number: u64) {
-        let _ = self.0.remove(&number.to_string());
+    /// For a run that a later one contains, so that it does no harm if it stays or comes back.
+    pub fn remove(&self, file: File) {
+        let _ = self.0.remove(&file.to_string());
     }
 
-    pub fn close(&self, number: u64) -> Result<()> {
-        let _lock = self.lock()?;
-        let runs = self.load(number)?.into_iter().map(|run| Run { is_open: false, ..run });
-        self.save(number, &Vec::from_iter(runs))
+    pub fn close(&self, file: File) -> Result<()> {
+        self.write(&file.end_mark(), &[])
     }
 
-    fn shown(&self, number: u64) -> String {
-        self.0.path().join(number.to_string()).display().to_string()
+    /// Whether the requests with this digest have all been imported.
+    pub fn has_imported(&self, requests: Hash) -> Result<bool> {
+        self.has_mark(&import_mark(requests))
     }
+
+    pub fn note_import(&self, requests: Hash) -> Result<()> {
+        self.write(&import_mark(requests), &[])
+    }
+
+    fn has_mark(&self, name: &str) -> Result<bool> {
+        let file = unless_missing(self.0.open(name));
+        Ok(file.with_context(|| format!("cannot read {}", self.shown(name)))?.is_some())
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.0.replace(name, bytes).with_context(|| format!("cannot write {}", self.shown(name)))
+    }
+
+    fn shown(&self, name: &str) -> String {
+        self.0.path().join(name).display().to_string()
+    }
+}
+
+impl File {
+    fn parse(name: &str) -> Option<Self> {
+        let (number, digest) = name.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, digest: digest.parse().ok()? })
+    }
+
+    fn end_mark(self) -> String {
+        format!("{self}.ended")
+    }
+}
+
+impl fmt::Display for File {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.number, self.digest)
+    }
+}
+
+fn import_mark(requests: Hash) -> String {
+    format!("{requests}.imported")
 }
 
 impl Run {

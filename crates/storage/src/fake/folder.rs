@@ -15,6 +15,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -29,6 +30,9 @@ pub(super) struct Tree {
     unsynced_names: Vec<Vec<(PathBuf, Option<Inode>)>>,
     files: BTreeMap<Inode, File>,
     inodes: Inode,
+    /// Changes with each copy and each loss of power.
+    instance: u32,
+    name_changes: u64,
     pub(super) used_bytes: u64,
     fail_next_sync: bool,
     fail_next_removal: bool,
@@ -81,6 +85,7 @@ impl Tree {
     pub(super) fn synced(&self) -> Self {
         let mut tree = Self { fail_next_sync: false, unsynced_names: Vec::new(), ..self.clone() };
         tree.durable_names = tree.names.clone();
+        tree.become_another(b"copy");
         tree.files.values_mut().for_each(File::sync);
         tree
     }
@@ -94,11 +99,18 @@ impl Tree {
             apply(&step, &mut self.durable_names);
         }
         self.names = self.durable_names.clone();
+        self.become_another(b"boot");
         self.files.values_mut().for_each(|file| file.lose(&mut keep));
         self.count_room();
     }
 
+    fn become_another(&mut self, cause: &[u8]) {
+        self.instance = crate::checksum::crc32(&[&self.instance.to_le_bytes(), cause]);
+        self.name_changes += 1;
+    }
+
     fn change_names(&mut self, step: Vec<(PathBuf, Option<Inode>)>) {
+        self.name_changes += 1;
         apply(&step, &mut self.names);
         self.unsynced_names.push(step);
         self.count_room();
@@ -200,6 +212,14 @@ impl Folder for FakeFolder {
         let mut all = Vec::from_iter(tree.names.iter().filter_map(describe));
         all.dedup_by(|a, b| a.name == b.name);
         Ok(all)
+    }
+
+    fn instance(&self) -> io::Result<String> {
+        Ok(self.0.state().tree.instance.to_string())
+    }
+
+    fn stamp(&self) -> io::Result<Option<SystemTime>> {
+        Ok(Some(SystemTime::UNIX_EPOCH + Duration::from_secs(self.0.state().tree.name_changes)))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {

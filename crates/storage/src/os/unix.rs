@@ -2,7 +2,7 @@
 
 use crate::{Capacity, files::failed_sync};
 use rustix::io::Errno;
-use std::{
+use std::{time::{Duration, SystemTime},
     fs::{self, DirBuilder, File, OpenOptions, TryLockError},
     io,
     ops::Range,
@@ -79,6 +79,27 @@ pub fn sync_file_system(dir: &Path) -> io::Result<()> {
         _ => rustix::fs::sync(),
     }
     sync_all(&dir)
+}
+
+/// See [`crate::folder::Folder::instance`]. Clones of a disk share its machine ID, and each container
+/// has a host name of its own, so the boot names a machine best.
+pub fn instance(dir: &Path) -> io::Result<String> {
+    let machine = fs::read_to_string("/proc/sys/kernel/random/boot_id")
+        .unwrap_or_else(|_| rustix::system::uname().nodename().to_string_lossy().into());
+    let facts = dir.metadata()?;
+    let born = facts.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+    Ok(format!("{machine} {} {}", facts.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// See [`crate::folder::Folder::stamp`]. Tools set a folder's time of modification, but cannot set
+/// its time of change.
+pub fn stamp(dir: &Path) -> io::Result<Option<SystemTime>> {
+    // Opening it makes NFS ask the server.
+    let (now, facts) = (SystemTime::now(), File::open(dir)?.metadata()?);
+    let since_epoch = Duration::new(facts.ctime().max(0) as u64, facts.ctime_nsec() as u32);
+    // Another change within one tick of the file system's clock would get the same time.
+    let tick = Duration::from_millis(if facts.ctime_nsec() == 0 { 2000 } else { 20 });
+    Ok(Some(SystemTime::UNIX_EPOCH + since_epoch).filter(|changed| *changed + tick < now))
 }
 
 /// Opens what is locked in order to hold a folder.

@@ -105,6 +105,17 @@ pub fn sync_data(file: &File) -> io::Result<()> {
     file.sync_data()
 }
 
+/// See [`crate::folder::Folder::instance`]. Tools copy a folder's time of creation, so its path serves.
+pub fn instance(dir: &Path) -> io::Result<String> {
+    let machine = std::env::var("COMPUTERNAME").unwrap_or_default();
+    Ok(format!("{machine} {}", dir.canonicalize()?.display()))
+}
+
+/// Tools can set every time that the standard library reads here.
+pub fn stamp(_: &Path) -> io::Result<Option<std::time::SystemTime>> {
+    Ok(None)
+}
+
 /// A folder has no bytes to lock.
 pub fn dir_lock_file(dir: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).open(dir.join("lock"))

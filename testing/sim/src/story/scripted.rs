@@ -11,6 +11,7 @@ mod repairs;
 mod settings;
 mod snapshots;
 mod stops;
+pub(super) mod synchronised_homes;
 mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};

@@ -264,8 +264,11 @@ impl Batch {
         works: &[Option<Work>],
     ) -> Result<Series> {
         let home = &*RealFolder::at(client.home().dir());
-        if self.has_keyless_rows && Series::lacks_runs(home)? {
-            Series::import(home, client.past_rows().await?)?;
+        if self.has_keyless_rows
+            && let requests = client.digest_of_earlier_releases().await?
+            && Series::lacks_runs(home, requests)?
+        {
+            Series::import(home, requests, client.past_rows().await?)?;
         }
         let path = self.path().filter(|it| it.is_file()).map(std::path::absolute).transpose()?;
         let path = path.unwrap_or_default().display().to_string();

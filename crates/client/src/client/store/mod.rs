@@ -1,6 +1,7 @@
 //! Keeps the core's book and the outbox in step. It is handed its folder and the time.
 
 mod listing;
+mod merging;
 mod requests;
 mod rolling;
 
@@ -112,7 +113,18 @@ impl<'a> Transaction<'a> {
     }
 
     /// Saves the records, durably if any is vital, and only then applies them.
-    pub fn commit(&mut self, records: Vec<Record>) -> Result<()> {
+    pub fn commit(&mut self, mut records: Vec<Record>) -> Result<()> {
+        let dates = self.state().core.book().date_names(&records, || self.now().wall_ms);
+        records.extend(dates);
+        self.save_and_apply(records)
+    }
+
+    /// Differs whenever the requests of earlier releases do.
+    pub fn digest_of_earlier_releases(&self) -> Result<Hash> {
+        self.outbox.digest_of_earlier_releases()
+    }
+
+    fn save_and_apply(&mut self, records: Vec<Record>) -> Result<()> {
         self.append(&records)?;
         let mut state = self.state();
         records.into_iter().for_each(|record| state.core.apply(record));
@@ -189,7 +201,7 @@ impl<'a> Transaction<'a> {
             return Ok(());
         }
         for &tag in &tags {
-            let last = self.history()?.last_job(tag)?;
+            let last = self.history()?.last_jobs(tag)?;
             last.into_iter().try_for_each(|job| self.recall_one(job))?;
         }
         let works = BTreeSet::from_iter(tags.into_iter().map(Parked::work));
@@ -230,7 +242,7 @@ impl<'a> Transaction<'a> {
         for record in mem::take(&mut self.outbox.tail) {
             self.state().core.apply(record);
         }
-        Ok(())
+        self.merge()
     }
 
     /// Frees what is history now. A job that is still followed may have ended in a part of the old

@@ -80,7 +80,7 @@ impl Transaction<'_> {
 
 /// Whether a process must know of the job without being asked about it: it owes the worker a cancel
 /// or a report, or has inputs in the spool.
-fn needs_next_start(book: &Book, job: JobId) -> bool {
+pub(super) fn needs_next_start(book: &Book, job: JobId) -> bool {
     let is_uploading = |entry: &Entry| matches!(entry.inputs(), Some((_, InputUse::Needed)));
     let owes = |entry: &Entry| (entry.cancel && entry.is_open()) || entry.is_unreported();
     book.answering(job).is_some_and(|(_, entry)| owes(entry) || is_uploading(entry))

@@ -78,7 +78,7 @@ fn a_home_that_is_replaced_under_its_client_forgets_no_job() -> Result<(), Viola
         let outbox = story.world.clients[0].disk.folder("home").child("outbox");
         let newest = || {
             let names = outbox.names().unwrap().into_iter();
-            names.filter(|name| name.parse::<u64>().is_ok()).max().unwrap()
+            names.filter(|name| name.contains('-')).max().unwrap()
         };
         let (name, drafts) = (newest(), [story.draft("quick"), story.draft("quick")]);
         let copy = outbox.read(&name).unwrap();

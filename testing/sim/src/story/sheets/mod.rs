@@ -192,9 +192,9 @@ impl Lab {
         let work =
             |row: &Job| row.key.is_none().then(|| Work::new("lab", &plain(row), &self.params));
         let works = &Vec::from_iter(rows.iter().map(work));
-        if Series::lacks_runs(home).map_err(|error| error.to_string())? {
+        if Series::lacks_runs(home, Hash::default()).map_err(|error| error.to_string())? {
             let past = world.run_command(0, |it| it.past_rows()).map_err(|it| it.to_string())?;
-            Series::import(home, past).map_err(|error| error.to_string())?;
+            Series::import(home, Hash::default(), past).map_err(|error| error.to_string())?;
         }
         let attempt = Attempt { jobs: rows, works, path: self.path.clone(), wall_ms: 0, rerun };
         let series = Series::join(home, &attempt, &mut world.dice.rng());
@@ -402,6 +402,45 @@ fn each_plate_keeps_its_own_control_and_its_latest_jobs() -> Result<(), Violatio
         let is_right = run(&mut lab, &[0, 1, 2, 3], Resume)? == [&monday[..2], &redone].concat()
             && run(&mut lab, &[0, 4, 5], Resume)? == tuesday[..3];
         require(is_right, Promise::Truth, "a row got another plate's job, or one that was redone")?;
+    }
+    Ok(())
+}
+
+/// Only the records of runs are copied here, so a row's intent stands for its job.
+#[test]
+fn machines_that_synchronise_a_home_keep_each_others_runs() -> Result<(), Violation> {
+    use Rerun::{Again, Resume, Unspecified};
+    for copies_deletions in [false, true] {
+        let (mut lab, mut dice) = (Lab::new(Dice::new(1))?, Dice::new(2));
+        let samples = Vec::from_iter((0..9).map(|n| Sample::new(n, false, &mut dice)));
+        let rows = lab.read(&file::save(&samples, None, &mut dice))?.expect("the sheet is sound");
+        let homes = [(); 2].map(|()| sealrun_storage::fake::FakeDisk::new().folder("home"));
+        let folders = homes.iter().map(|home| home.child("sheets-2"));
+        let mut tool = super::scripted::synchronised_homes::Tool::new(folders, copies_deletions);
+        let mut run = |machine: usize, jobs: &[Job], rerun| {
+            let draft = Draft::new(jobs[0].address, Action::Run("assay".into()));
+            let draft = |row: &Job| Draft { params: row.params.clone(), ..draft.clone() };
+            let works = jobs.iter().map(|row| Some(Work::new("lab", &draft(row), &[])));
+            let works = &Vec::from_iter(works);
+            let attempt = Attempt { jobs, works, path: String::new(), wall_ms: 0, rerun };
+            let series = Series::join(&*homes[machine], &attempt, &mut dice.rng()).ok()?;
+            series.finish();
+            Some(series.intents)
+        };
+        let (one, other) = (run(0, &rows[..3], Unspecified), run(1, &rows[6..], Unspecified));
+        tool.copy_all();
+        assert!(one.is_some() && run(1, &rows[..3], Unspecified) == one);
+        assert!(other.is_some() && run(0, &rows[6..], Unspecified) == other);
+
+        let redone = run(0, &rows[..3], Again).expect("no run is open");
+        run(1, &rows[..4], Unspecified);
+        let longer = run(1, &rows[..5], Unspecified).expect("rows were only added");
+        tool.copy_all();
+        assert_eq!(run(0, &rows[..5], Unspecified), None, "the user must choose");
+        for rerun in [Resume, Unspecified] {
+            assert_eq!(run(0, &rows[..5], rerun), Some([&redone, &longer[3..]].concat()));
+            tool.copy_all();
+        }
     }
     Ok(())
 }

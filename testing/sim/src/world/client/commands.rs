@@ -153,9 +153,13 @@ impl World {
             })
         };
         let copy = disk.copy();
-        let folder = home::outbox(&copy);
-        let files = folder.list().expect("a fake folder").into_iter().filter(|it| it.len > 0);
-        let file = self.dice.any(files).expect("it has a segment");
+        let outbox = home::outbox(&copy);
+        let folders = [outbox.clone(), outbox.child("indexes")];
+        let files = folders.iter().flat_map(|folder| {
+            let all = folder.list().expect("a fake folder").into_iter();
+            all.filter(|it| it.len > 0 && folder.open(&it.name).is_ok()).map(move |it| (folder, it))
+        });
+        let (folder, file) = self.dice.any(files).expect("it has a segment");
         let mut bytes = folder.read(&file.name).expect("it is listed");
         bytes[self.dice.below(file.len as usize)] ^= 1 << self.dice.below(8);
         folder
@@ -165,7 +169,7 @@ impl World {
         let (is_sound, lost) = match count_lost(&copy) {
             Err(Error::Damaged { .. }) => {
                 self.report.count("home: damage was repaired");
-                let repaired = store::repair(&*folder, now.wall_ms);
+                let repaired = store::repair(&*outbox);
                 let lost = repaired.and_then(|_| count_lost(&copy));
                 (matches!(lost, Ok(0 | 1)), lost)
             }

@@ -1,0 +1,188 @@
+//! Finds what other writers have added to an outbox, in the same folder or through a copy.
+//!
+//! A new file changes the folder's stamp. An append does not, but only a writer that has a manifest
+//! appends, and few manifests are kept. So a usual turn looks at the stamp and at a few files.
+
+use super::{
+    Parked,
+    manifest::{self, Cover, Covered, End, Manifest},
+    name::{Name, Writer},
+    segment::{Extent, HEADER_BYTES, Segment},
+    settled,
+};
+use crate::{Result, core::Record, error::At};
+use sealrun_protocol::JobId;
+use sealrun_storage::folder::Folder;
+use std::{cmp::Reverse, collections::HashSet, sync::Arc, time::SystemTime};
+
+/// How many other writers keep their manifests. One that has lost its own begins from another's.
+const WATCHED: usize = 4;
+
+pub struct Survey {
+    dir: Arc<dyn Folder>,
+    writer: Writer,
+    /// What this process knows to be merged, apart from its own segment.
+    covered: Option<Covered>,
+    /// The folder's, when it was last found to have nothing new.
+    stamp: Option<SystemTime>,
+    /// The segments to which others may append.
+    watched: Vec<Name>,
+}
+
+/// What must be merged before anything is decided.
+pub struct Changes {
+    /// Given if this writer's manifest cannot be used.
+    pub(super) parked: Option<Vec<Parked>>,
+    covered: Covered,
+    changed: Vec<Name>,
+    /// The number of the last segment of an earlier release.
+    last_unnamed: Option<u64>,
+}
+
+/// What the changed segments have gained.
+#[derive(Default)]
+pub struct Gains {
+    /// Oldest first.
+    pub jobs: Vec<JobId>,
+    /// Those with a vital record whose loss its segment's header would not show.
+    pub unsynced: HashSet<JobId>,
+    /// The records about workers, for each segment.
+    pub workers: Vec<Vec<Record>>,
+}
+
+impl Survey {
+    pub fn new(dir: Arc<dyn Folder>, writer: Writer) -> Self {
+        Self { dir, writer, covered: None, stamp: None, watched: Vec::new() }
+    }
+
+    /// Whether the last survey found no other writer.
+    pub fn is_alone(&self) -> bool {
+        self.covered.is_some() && self.watched.is_empty()
+    }
+
+    pub fn changes(&mut self, active: &Name) -> Result<Option<Changes>> {
+        let dir = &*self.dir;
+        let stamp = dir.stamp().at(dir.path())?;
+        let is_as = |covered: &Covered, name: &Name| {
+            covered.get(name).is_some_and(|it| Extent::of(dir, name).ok() == Some(it.extent))
+        };
+        if let Some(covered) = self.covered.as_ref().filter(|_| stamp.is_some())
+            && stamp == self.stamp
+            && self.watched.iter().all(|name| is_as(covered, name))
+        {
+            return Ok(None);
+        }
+        let files = dir.names().at(dir.path())?;
+        let (mut names, writers) = (Name::among(&files), manifest::writers(&files));
+        let known = self.covered.clone().filter(|_| writers.contains(&self.writer));
+        let own = known.or_else(|| Some(Manifest::load(dir, self.writer)?.merged(&names)));
+        let (mut covered, parked) = own.map(|own| (own, None)).unwrap_or_else(|| {
+            let base = self.manifests(&writers).into_iter().find_map(|(writer, manifest)| {
+                Some((manifest?.merged(&names), manifest::parked(dir, writer).ok()?))
+            });
+            let (covered, parked) = base.unwrap_or_default();
+            (covered, Some(parked))
+        });
+        names.retain(|name| name.is_history(active));
+        covered.retain(|name, _| name.is_history(active));
+        let gone = covered.extract_if(.., |name, _| names.binary_search(name).is_err()).count();
+        // Another machine's manifest says nothing of what has arrived here.
+        let is_final =
+            |name| parked.is_none() && covered.get(name).is_some_and(|it| it.end == End::Final);
+        let changed = names.iter().filter(|name| !is_final(name) && !is_as(&covered, name));
+        let changed = Vec::from_iter(changed.cloned());
+        if parked.is_some() || gone > 0 || !changed.is_empty() {
+            let last_unnamed = names.iter().rfind(|it| it.writer.is_none()).map(|it| it.number);
+            return Ok(Some(Changes { parked, covered, changed, last_unnamed }));
+        }
+        let others = writers.into_iter().filter(|writer| *writer != self.writer);
+        let newest = |writer| names.iter().rfind(|name| name.is_by(writer)).cloned();
+        self.watched = others.filter_map(newest).collect();
+        (self.covered, self.stamp) = (Some(covered), stamp);
+        Ok(None)
+    }
+
+    /// Saves that the changes are merged.
+    pub fn note_merge(
+        &mut self,
+        mut changes: Changes,
+        own: (&Name, Extent),
+        parked: &[Parked],
+    ) -> Result<()> {
+        let files = self.dir.names().at(self.dir.path())?;
+        let (names, mut others) = (Name::among(&files), manifest::writers(&files));
+        others.retain(|writer| *writer != self.writer);
+        let (others, manifests): (Vec<_>, Vec<_>) = self.manifests(&others).into_iter().unzip();
+        // Only a segment's writer can say that it is final.
+        for (name, cover) in manifests.into_iter().flatten().flat_map(|it| it.merged(&names)) {
+            let same = changes.covered.get_mut(&name).filter(|it| it.extent == cover.extent);
+            same.into_iter().filter(|_| cover.end == End::Final).for_each(|it| *it = cover);
+        }
+        self.save(changes.covered.clone(), own, End::Open, parked)?;
+        (self.covered, self.stamp) = (Some(changes.covered), None);
+        for writer in others.into_iter().skip(WATCHED) {
+            settled::remove_note(&*self.dir, writer);
+            let _ = manifest::remove(&*self.dir, writer);
+        }
+        Ok(())
+    }
+
+    /// Saves that the writer is leaving its segment.
+    pub fn note_roll(&self, own: (&Name, Extent), parked: &[Parked]) -> Result<()> {
+        self.save(self.covered.clone().unwrap_or_default(), own, End::Final, parked)
+    }
+
+    fn save(
+        &self,
+        mut covered: Covered,
+        (own, extent): (&Name, Extent),
+        end: End,
+        parked: &[Parked],
+    ) -> Result<()> {
+        covered.insert(own.clone(), Cover { extent, end });
+        Manifest { own: own.clone(), covered }.save(&*self.dir, self.writer, parked)
+    }
+
+    /// The latest first.
+    fn manifests(&self, writers: &[Writer]) -> Vec<(Writer, Option<Manifest>)> {
+        let mut all =
+            Vec::from_iter(writers.iter().map(|&it| (it, Manifest::load(&*self.dir, it))));
+        all.sort_by_cached_key(|(writer, it)| (Reverse(it.as_ref().map(Manifest::bytes)), *writer));
+        all
+    }
+}
+
+impl Changes {
+    /// Also syncs those segments, which the tool that brought them may not have done.
+    pub(super) fn read(&mut self, dir: &dyn Folder) -> Result<Gains> {
+        let (mut gains, mut seen) = (Gains::default(), HashSet::new());
+        for name in &self.changed {
+            let segment = Segment::open(dir, name)?;
+            let (extent, header) = (segment.extent()?, segment.header()?);
+            let merged = self.covered.get(name);
+            let merged = merged.filter(|it| it.end != End::Torn && segment.begins_with(it.extent));
+            let scan = segment.scan(merged.map_or(HEADER_BYTES, |it| it.extent.size), header)?;
+            segment.sync()?;
+            // Earlier releases kept no trace of a name that was removed, so only their last segment
+            // says which there are.
+            let is_outdated = name.writer.is_none() && Some(name.number) < self.last_unnamed;
+            let mut workers = Vec::new();
+            for (at, record) in scan.records {
+                let Some(job) = record.job() else {
+                    workers.extend((!is_outdated).then_some(record));
+                    continue;
+                };
+                gains.jobs.extend(seen.insert(job).then_some(job));
+                gains.unsynced.extend((at >= header.synced && record.is_vital()).then_some(job));
+            }
+            gains.workers.extend(Some(workers).filter(|it| !it.is_empty()));
+            let end = match scan.end == extent.size {
+                false => End::Torn,
+                true if is_outdated => End::Final,
+                true => End::Open,
+            };
+            self.covered.insert(name.clone(), Cover { extent, end });
+        }
+        Ok(gains)
+    }
+}

@@ -1,0 +1,198 @@
+//! One home on several machines, with a tool that copies its files between them.
+
+use crate::{Violation, dice::Dice, story::Story};
+use sealrun_client::{
+    Result,
+    core::{Core, Draft, Record},
+    store::{Outbox, Process, State, Store, Transaction},
+};
+use sealrun_protocol::{Identity, JobId, Now, Rng};
+use sealrun_storage::{fake::FakeDisk, folder::Folder};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex},
+};
+
+const ROLL_BYTES: u64 = 6000;
+
+/// The newer version of each file wins. A file that two machines have changed apart fails the test.
+pub(in crate::story) struct Tool {
+    copies_deletions: bool,
+    clock: u64,
+    /// For each folder, when each file last changed, and to what.
+    folders: Vec<(Arc<dyn Folder>, BTreeMap<String, Version>)>,
+}
+
+#[derive(Clone, Default)]
+struct Version {
+    /// The times of all the changes that led to it.
+    changes: Vec<u64>,
+    bytes: Option<Vec<u8>>,
+}
+
+/// A process that is out of reach of the relay.
+struct Program(Store, Mutex<State>);
+
+impl Tool {
+    pub fn new(folders: impl IntoIterator<Item = Arc<dyn Folder>>, copies_deletions: bool) -> Self {
+        let folders = folders.into_iter().map(|it| (it, BTreeMap::new())).collect();
+        Self { copies_deletions, clock: 0, folders }
+    }
+
+    pub fn copy_all(&mut self) {
+        let last = self.folders.len() - 1;
+        (0..last).for_each(|from| self.copy(from, last, || true));
+        (0..last).for_each(|to| self.copy(last, to, || true));
+    }
+
+    fn copy(&mut self, from: usize, to: usize, mut arrives: impl FnMut() -> bool) {
+        self.scan();
+        let (source, (folder, target)) = (self.folders[from].1.clone(), &mut self.folders[to]);
+        for (name, new) in source.into_iter().filter(|_| arrives()) {
+            let old = target.entry(name.clone()).or_default();
+            if old.changes.last() >= new.changes.last() {
+                continue;
+            }
+            match (&old.bytes, &new.bytes) {
+                (old, new) if old == new => {}
+                (_, None) => folder.remove(&name).unwrap(),
+                (present, Some(bytes)) => {
+                    let follows = new.changes.starts_with(&old.changes);
+                    // A cache that was deleted and made again has no ancestors.
+                    assert!(present.is_none() || follows || !name.contains('-'), "{name}");
+                    folder.replace(&name, bytes).unwrap();
+                }
+            }
+            *old = new;
+        }
+    }
+
+    fn scan(&mut self) {
+        for (folder, known) in &mut self.folders {
+            let names = folder.names().unwrap().into_iter().chain(known.keys().cloned());
+            for name in BTreeSet::from_iter(names) {
+                let (bytes, version) = (folder.read(&name).ok(), known.entry(name).or_default());
+                if bytes.is_none() && !self.copies_deletions {
+                    *version = Version::default();
+                } else if bytes != version.bytes {
+                    self.clock += 1;
+                    version.changes.push(self.clock);
+                    version.bytes = bytes;
+                }
+            }
+        }
+    }
+}
+
+impl Program {
+    fn start(disk: &FakeDisk, user: &Arc<Identity>, rng: Rng) -> Self {
+        let outbox = Outbox::open_in(outbox(disk), Arc::default()).unwrap();
+        let state = State::new(Core::new(user.clone(), None, rng));
+        Self(Store::new(outbox, ROLL_BYTES), Mutex::new(state))
+    }
+
+    fn turn<T>(&mut self, now: Now, work: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
+        let process = Process { state: &self.1, clock: &|| now };
+        let mut transaction = self.0.lock(process)?;
+        let value = work(&mut transaction);
+        transaction.prepare_next_start();
+        transaction.roll_if_due(|_| ()).and(value)
+    }
+}
+
+fn outbox(disk: &FakeDisk) -> Arc<dyn Folder> {
+    disk.folder("home").child("outbox")
+}
+
+/// The first machine's client reaches the worker, so its jobs end. Two of the others' programs share
+/// a folder as different writers, as they would on NFS.
+#[test]
+fn machines_that_synchronise_a_home_forget_nothing() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (own, user) =
+            (story.world.clients[0].disk.clone(), story.world.clients[0].user.clone());
+        let laptop = own.copy();
+        let disks = [own, laptop.copy(), laptop.clone(), laptop];
+        let mut tool = Tool::new(disks[..3].iter().map(outbox), seed % 2 == 0);
+        tool.copy_all();
+        let mut programs = disks.each_ref().map(|disk| Program::start(disk, &user, dice.rng()));
+        let (mut jobs, mut cancelled) = (Vec::<(JobId, Draft)>::new(), BTreeSet::new());
+        let (mut now, mut named) = (story.world.clock(crate::world::Who::Client(0)), None);
+        for _ in 0..120 {
+            now.wall_ms += 1;
+            let at = dice.below(4);
+            let draft = Draft { key: None, again: false, leave: false, ..story.draft("quick") };
+            match dice.below(10) {
+                0 => {
+                    jobs.push((story.world.submit(0, vec![draft.clone()])[0], draft));
+                    let job = jobs[jobs.len() - 1].0;
+                    story.step_until(|it| it.state(job).is_some())?;
+                }
+                1..4 => {
+                    let saved = programs[at].turn(now, |it| it.save(vec![draft.clone()]));
+                    jobs.push((saved.unwrap()[0], draft));
+                    if at >= 2 && dice.percent(50) {
+                        let (new, none) = (&jobs[jobs.len() - 1..], BTreeSet::new());
+                        programs[at ^ 1].turn(now, |it| check(it, new, &none)).unwrap();
+                    }
+                }
+                4 => {
+                    let open =
+                        jobs.iter().filter(|(job, _)| story.world.checker.outcome(*job).is_none());
+                    let Some(&(job, _)) = dice.any(open) else { continue };
+                    cancelled.extend(programs[at].turn(now, |it| it.cancel(job)));
+                }
+                5 => {
+                    named = named.xor(Some(draft.worker));
+                    let record = Record::Name("spare".into(), named);
+                    programs[at].turn(now, |it| it.commit(vec![record])).unwrap();
+                }
+                6 | 7 => {
+                    if at > 0 && dice.percent(50) {
+                        disks[at].power_loss(0);
+                    }
+                    programs[at] = Program::start(&disks[at], &user, dice.rng());
+                }
+                _ => tool.copy(dice.below(3), at.min(2), || dice.percent(70)),
+            }
+            tool.scan();
+        }
+        let segments = |disk| {
+            let files = outbox(disk).list().unwrap().into_iter();
+            Vec::from_iter(files.filter(|it| it.name.contains('-')).map(|it| (it.name, it.len)))
+        };
+        let mut earlier = Vec::new();
+        for round in 0..8 {
+            tool.copy_all();
+            earlier = segments(&disks[0]);
+            for (program, disk) in programs.iter_mut().zip(&disks) {
+                if round == 1 {
+                    *program = Program::start(disk, &user, dice.rng());
+                }
+                program.turn(now, |it| check(it, &jobs, &cancelled)).unwrap();
+                let state = program.1.lock().unwrap();
+                assert_eq!(state.core.book().names().get("spare"), named.as_ref(), "seed {seed}");
+            }
+        }
+        assert!(disks.iter().all(|it| segments(it) == earlier), "seed {seed} never comes to rest");
+    }
+    Ok(())
+}
+
+fn check(
+    home: &mut Transaction,
+    jobs: &[(JobId, Draft)],
+    cancelled: &BTreeSet<JobId>,
+) -> Result<()> {
+    for job in cancelled {
+        assert!(home.state().core.book().job(*job).is_some_and(|it| it.cancel), "a lost cancel");
+    }
+    for (job, draft) in jobs {
+        let stopped = home.plan(vec![draft.clone()]).err().and_then(|error| error.job());
+        assert_eq!(stopped, Some(*job), "a repeat would run");
+    }
+    let listed = Vec::from_iter(home.list(usize::MAX)?.into_iter().map(|it| it.job));
+    assert!(jobs.iter().all(|(job, _)| listed.iter().filter(|it| *it == job).count() == 1));
+    Ok(())
+}
