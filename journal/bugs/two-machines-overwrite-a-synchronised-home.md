@@ -1,10 +1,10 @@
-# Two machines overwrite a synchronised home (open)
+# Two machines overwrote a synchronised home
 
-Both append to an outbox file of the same name, and a tool that synchronises them keeps only the newer. The home then has
-no trace of the other machine's requests. `batch` says that it resumes, and runs each row without a key again. Outside a
-fleet, a reagent's key can go to a second worker. 0.4.0 does both too. A worker still refuses a key that it has spent.
+Both appended to an outbox file of the same name, and a tool that synchronised them kept only the newer. The home then had
+no trace of the other machine's requests. `batch` said that it resumed, and ran each row without a key again. Outside a
+fleet, a reagent's key could go to a second worker. 0.4.0 does both. The records of sheets were numbered in the same way.
 
-The records of sheets are numbered in the same way, so they cannot serve to notice the loss. A fix needs files that only one
-machine writes, for the outbox, its history and the sheets, and readers that merge them.
+Now [each copy of a home writes files of its own](../copies-of-a-home.md), and readers merge them.
 
-Test: `client/two-machines-overwrite-a-synchronised-home`.
+Tests: `client/two-machines-overwrite-a-synchronised-home`, `client/copies-of-a-home-forget-nothing`, and the simulator's
+`machines_that_synchronise_a_home_*`.

@@ -1,0 +1,48 @@
+# Copies of a home
+
+## The problem
+People keep one home on two machines with rsync, Syncthing or Dropbox. Both machines appended to `outbox/00000001`, and numbered their
+sheets' records alike, so the tool kept one machine's file. [Rows then ran twice](bugs/two-machines-overwrite-a-synchronised-home.md).
+A fix must also serve clones, containers and one NFS folder on many machines, and must not slow the usual home, which has one machine.
+
+## Who is a writer
+| A writer is named by | Outcome |
+|---|---|
+| A random ID in the home | It is copied with the home. Not built. |
+| A random ID outside the home | Clones and images copy it too, and two copies on one machine would share it. Not built. |
+| The machine ID, or the host name | Clones share the first. Each container has its own second, and so would leave a file behind. Not built. |
+| The process | Safe even against a tool that prefers older files, but a file for each command, and each keyed request reads an index for each. Not built. |
+| The boot, with the folder's inode and time of birth | Built. Nothing is stored, so nothing is inherited. It costs a small segment for each boot. |
+
+Too many writers only cost time. macOS has the host name in place of the boot, and Windows has the host name and the path.
+
+## How readers merge
+| Option | Outcome |
+|---|---|
+| Each writer copies all others' records | Every clone and boot would copy the whole history. Not built. |
+| Every start reads each writer's newest segment | It grows with the number of boots. Not built. |
+| A merge begins a new segment, like a commit of Git | The other machine must then merge that. Two idle machines never rest. Not built. |
+| Others' segments are history, and a manifest says how far they are merged | Built. |
+
+History already finds a job by its ID, key or intent in any segment. So a merge only has to bring the live jobs up to date, and parks
+them. It copies a job only if every start must know of it, as for an unsent cancel. A name of a worker has a date, and the later stands.
+
+The manifest is a cache, and is true on any machine. A new writer begins from another's, and a home with none, such as one of an earlier
+release, is merged whole, once. The old files are never written again, so that is the whole migration. A tool's conflict copy is one more
+segment, which also brings back what 0.4.0 lost that way.
+
+Machines that share a folder take turns at one lock, and merge at each turn. A turn must then notice any append without looking at every
+file. Only writers with a manifest may append, and at most five manifests are kept, so the folder's time of change and four files tell.
+
+## Sheets
+A run's file is named by its digest, and never changes. Its end is a second, empty file. One machine can say `--again` while the other
+adds rows to the older run, whose number may then be the higher. So a run notes the replaced jobs that it took knowingly, and with any others
+`batch` asks.
+
+## What it cannot do
+- A machine knows only what has arrived. Work that is submitted on both between two synchronisations runs twice, unless it has a key.
+- A tool that puts an older file over a newer one, or deletes files that the other side never had, is restoring a backup. Plain `rsync -a` without
+  `-u`, and `--delete`, do so. Only files that never grow would survive the first, and nothing inside the home survives the second.
+- A virtual machine that is cloned with its memory keeps its boot ID.
+- The first command after a boot must write a segment, so it fails on a disk that is quite full, even if it only reads.
+- NFS was imitated by processes with different boot IDs on one disk. No file server was tried.
