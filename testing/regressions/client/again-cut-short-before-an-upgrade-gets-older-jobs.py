@@ -27,4 +27,27 @@ def case_its_unsent_rows_run_anew():
         need(not older, f"{len(older)} rows got their jobs from before --again")
 
 
+def case_with_two_plates_of_one_template_the_user_chooses():
+    rigs.BINARY = Path(os.environ["SEALRUN_OLD_BIN"])
+    with Rig() as rig:
+        lab(rig)
+        other, sheet = (plate(rig, name, padding=3_000_000) for name in ("other", "large"))
+        kept = jobs(rig.cli("batch", other))
+        rig.cli("batch", sheet, "--resume")
+        stop(rig)
+        done = rig.cli("batch", sheet, "--again", "--wait", "2s", ok=False)
+        expect_set_up("unsent" in done.stderr, f"it said {done.stderr!r}")
+        rig.kill("relay0")
+        rigs.BINARY = BINARY
+        rig.start_relay(0), start(rig)
+        for either in other, sheet:
+            said = rig.cli("batch", either, ok=False).stderr
+            need("just those rows" in said, f"it did not ask, but said {said[-200:]!r}")
+        need(jobs(rig.cli("batch", other, "--resume")) == kept, "the other plate lost its jobs")
+        redone = jobs(rig.cli("batch", sheet, "--again"))
+        need(jobs(rig.cli("batch", sheet)) == redone, "the plate lost its new jobs")
+        meant = {f"{name}-{row}": count for name, count in (("other", 1), ("large", 2)) for row in "abc"}
+        need(rig.starts() == meant, f"the starts were {rig.starts()}")
+
+
 main(globals())

@@ -16,6 +16,7 @@ pub struct Rows {
     /// The indexes of the rows without keys, with identical ones together.
     groups: Vec<Vec<usize>>,
     by_name: HashMap<Hash, usize>,
+    values: HashSet<Hash>,
     pub keys: BTreeSet<Hash>,
     /// Of all rows. Those that share a key are one.
     count: usize,
@@ -50,6 +51,7 @@ impl Rows {
             let group = *rows.by_name.entry(meaning).or_insert(rows.groups.len());
             rows.groups.resize_with(rows.groups.len().max(group + 1), Vec::new);
             rows.groups[group].push(index);
+            rows.values.insert(work.meaning);
             // Only imported runs have loose names.
             for work in [*work].iter().chain(&work.loosely()) {
                 let ways = work.spellings.into_iter().chain([job.cells, work.meaning]);
@@ -74,6 +76,13 @@ impl Rows {
         let keyless = matches.iter().filter(|it| it.row.is_some()).count();
         let shared = keyless + run.keys.intersection(&self.keys).count();
         (keyless > 0).then_some(Overlap { file, run, matches, shared })
+    }
+
+    /// Whether an imported run has one of the sheet's rows with other inputs.
+    pub fn has_lookalike(&self, run: &Run) -> bool {
+        let alike = |ran: &&Ran| ran.values.is_some_and(|it| self.values.contains(&it));
+        let is_other = |ran: &Ran| !ran.names.iter().any(|it| self.by_name.contains_key(it));
+        run.rows.iter().filter(alike).any(is_other)
     }
 
     /// Whether the run has all the sheet's rows.

@@ -50,7 +50,7 @@ pub struct Series {
     /// How many of those rows have been run before.
     pub kept: usize,
     /// The runs by `--again` whose end will be this one's.
-    open: Option<(Runs, Vec<File>, Traces)>,
+    open: Option<(Runs, Vec<File>)>,
 }
 
 impl Series {
@@ -82,9 +82,12 @@ impl Series {
         }
         let (store, rows) = (Runs::of(home), Rows::of(attempt));
         let _lock = store.lock()?;
-        let (files, mut earlier) = (store.files()?, Vec::new());
+        let (files, mut earlier, mut has_lookalike) = (store.files()?, Vec::new(), false);
         for &file in &files {
-            earlier.extend(store.load(file)?.into_iter().filter_map(|it| rows.overlap(file, it)));
+            for run in store.load(file)? {
+                has_lookalike |= rows.has_lookalike(&run);
+                earlier.extend(rows.overlap(file, run));
+            }
         }
         // Two machines can give the same number.
         earlier.sort_by_key(|it| (it.file.number, it.run.wall_ms));
@@ -92,14 +95,26 @@ impl Series {
         let is_unfinished =
             |it: &&Overlap| it.run.is_open && (rows.is_nested(it) || it.run.path == attempt.path);
         let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.file));
-        let is_again = attempt.rerun == Rerun::Again;
+        let is_inherited = earlier.iter().any(Overlap::is_imported)
+            && !earlier.iter().any(|it| !it.is_imported() && rows.is_within(it));
+        let inherited = is_inherited.then(|| rows.assign(&earlier));
+        let unsent =
+            inherited.as_ref().map_or(Ok(None), |it| traces.unsent(attempt, &earlier, it))?;
+        let is_open = !open.is_empty() || unsent.is_some();
+        let unsent = unsent.filter(|it| !it.rows.is_empty());
+        // With another plate about, the unfinished run may have been that one's.
+        let is_in_doubt = unsent.as_ref().is_some_and(|it| has_lookalike || !it.is_exact);
+        let is_again = attempt.rerun == Rerun::Again && !is_in_doubt;
         ensure!(
-            !is_again || open.is_empty() && !traces.is_open(),
+            !(is_again && is_open),
             "this sheet's last run with --again was not seen to end, and its jobs may have started. \
              Resume it without --again; after that, --again makes new jobs"
         );
-        let kept =
-            if is_again { rows.assign([]) } else { kept(attempt, &rows, &earlier, &traces)? };
+        let (kept, dropped) = match unsent.zip(inherited) {
+            Some((unsent, kept)) => without_unsent(attempt, kept, &unsent.rows, is_in_doubt)?,
+            None if is_again => (rows.assign([]), Vec::new()),
+            None => (kept(attempt, &rows, &earlier, &traces)?, Vec::new()),
+        };
         let ran = |(index, work): (usize, &Option<Work>)| {
             let work = work.as_ref()?;
             let ran = kept[index].cloned().unwrap_or_else(|| Ran::new(Hash(rng.bytes()), work));
@@ -120,7 +135,7 @@ impl Series {
             BTreeSet::from_iter(merged.iter().flat_map(|it| &it.run.replaced).copied());
         // Two plates that only share a control are no versions of each other, and each keeps its own.
         let redone = earlier.iter().filter(|it| is_again && rows.is_nested(it));
-        replaced.extend(redone.flat_map(Overlap::intents));
+        replaced.extend(redone.flat_map(Overlap::intents).chain(dropped));
         let run = Run {
             path: attempt.path.clone(),
             wall_ms: merged.first().map_or(attempt.wall_ms, |it| it.run.wall_ms),
@@ -128,7 +143,7 @@ impl Series {
             rows: all.into_iter().flatten().collect(),
             replaced,
             revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
-            is_open: is_again || !open.is_empty(),
+            is_open: is_again || is_open,
         };
         if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
             let (number, is_open) =
@@ -137,17 +152,38 @@ impl Series {
             open.extend(is_open.then_some(file));
             merged.iter().for_each(|it| store.remove(it.file));
         }
-        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open, traces)) })
+        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open)) })
     }
 
     /// Lets `--again` begin another.
     pub fn finish(&self) {
-        if let Some((store, files, traces)) = &self.open {
+        if let Some((store, files)) = &self.open {
             // If one stays open, `--again` only asks for one more resume.
             files.iter().for_each(|&file| _ = store.close(file));
-            traces.close();
         }
     }
+}
+
+/// Takes their older jobs from the rows that an earlier release's `--again` left unsent. Returns those too.
+fn without_unsent<'a>(
+    attempt: &Attempt,
+    mut kept: Vec<Option<&'a Ran>>,
+    unsent: &[usize],
+    is_in_doubt: bool,
+) -> Result<(Vec<Option<&'a Ran>>, Vec<Hash>)> {
+    let unsent = match attempt.rerun {
+        Rerun::Unspecified if is_in_doubt => bail!(
+            "under an earlier release, --again was cut short on this sheet or on one with the same \
+             text, and the home cannot tell which. It gave no new jobs to {} of these rows, from row \
+             {} on. --resume keeps their older jobs; --again runs just those rows a second time",
+            unsent.len(),
+            attempt.jobs[unsent[0]].row
+        ),
+        Rerun::Resume if is_in_doubt => &[],
+        _ => unsent,
+    };
+    let dropped = unsent.iter().filter_map(|&row| Some(kept[row].take()?.intent)).collect();
+    Ok((kept, dropped))
 }
 
 /// The earlier job of each row that has one, unless the user has yet to choose.

@@ -60,6 +60,9 @@ pub struct Ran {
     /// job. The lab may have changed the task's defaults since.
     #[n(1)]
     pub names: Vec<Hash>,
+    /// For an imported row, its [`Work::meaning`], which the plates of one template share.
+    #[n(2)]
+    pub values: Option<Hash>,
 }
 
 impl Runs {
@@ -171,7 +174,7 @@ impl Run {
 
 impl Ran {
     pub fn new(intent: Hash, work: &Work) -> Self {
-        Self { intent, names: vec![names(work.meaning, work)[0]] }
+        Self { intent, names: vec![names(work.meaning, work)[0]], values: None }
     }
 
     /// Adds the work's spellings, and those in `more`.
