@@ -1,23 +1,28 @@
-//! Rosters merge and answer questions whatever they hold, and tickets survive being pasted.
+//! Rosters answer questions whatever they hold, no stranger's offer changes a log, and tickets survive being pasted.
 #![no_main]
 
 use sealrun_protocol::{
-    Address, Invitation, codec,
-    fleet::{Kind, Membership, Roster, SealedRoster, Ticket},
+    Address, Identity, Invitation, Now, Rng, Secret, codec,
+    fleet::{Access, Bulletin, Kind, Membership, Offer, Replica, Roster, Ticket},
 };
+use std::sync::{Arc, LazyLock};
+
+static ADMIN: LazyLock<Arc<Identity>> =
+    LazyLock::new(|| Identity::from_seed(Secret([1; 32])).into());
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Ok(((mut roster, other), _)) = codec::decode_prefix::<(Roster, Roster)>(bytes) {
-        roster.merge(other.clone());
-        let merged = roster.clone();
-        roster.merge(other);
-        assert_eq!(roster, merged, "a roster that comes twice changes nothing");
-        assert!(roster.has(&roster.marks()));
+    if let Ok((offer, _)) = codec::decode_prefix::<Offer>(bytes) {
+        let mut replica = Replica::found("f".into(), "a".into(), ADMIN.clone(), Rng::seeded(0));
+        let after = replica.answer(Address::default(), Offer::default(), Now::default()).head;
+        let page = replica.answer(Address::default(), Offer { after, ..offer }, Now::default());
+        assert_eq!((page.head, page.entries), (after, None));
+    }
+    if let Ok((roster, _)) = codec::decode_prefix::<Roster>(bytes) {
         for (person, address) in roster.present(Kind::Person) {
-            let _ = (roster.is_admin(address), roster.tasks(&person.name, "w"));
+            let _ = (roster.is_admin(address), Access::of(&roster).tasks(&person.name, "w"));
         }
     }
-    if let Ok((sealed, _)) = codec::decode_prefix::<SealedRoster>(bytes) {
+    if let Ok((sealed, _)) = codec::decode_prefix::<Bulletin>(bytes) {
         assert!(!sealed.is_signed_by_admin([]) && !sealed.replaces(&sealed));
         let _ = (sealed.is_signed_by_admin([&sealed]), sealed.has_removed(Address::default()));
     }

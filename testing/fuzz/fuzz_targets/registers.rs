@@ -15,20 +15,19 @@ use sealrun_storage::fake::FakeDisk;
 use std::sync::{Arc, LazyLock};
 
 static PEER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed(Secret([1; 32])));
-/// Genuine writes: more rosters than a mirror keeps side by side, and rival successions.
+/// Genuine writes: more bulletins than a mirror keeps side by side, and rival successions.
 static WRITES: LazyLock<Vec<Query>> = LazyLock::new(|| {
     let admin = Arc::new(Identity::from_seed(Secret([2; 32])));
-    let mut replica = Replica::found("f".into(), ("a".into(), admin.address()), Rng::seeded(0));
+    let mut replica = Replica::found("f".into(), "a".into(), admin, Rng::seeded(0));
     replica.handle_link(&list(&[&PEER]), Now::default());
     let write = |number: u8| {
-        let edit = replica.edit(admin.clone(), Now::default()).unwrap();
+        let edit = replica.edit(Now::default()).unwrap();
         let successor = Identity::from_seed(Secret([number; 32]));
-        match number {
-            ..12 => replica.publish(edit, Now::default()),
-            _ => replica.hand_over(Succession::new(&admin, &successor), Now::default()),
-        }
+        replica.publish(edit, Now::default());
         let Some(LinkCommand::Send(datagram)) = replica.poll_command() else { unreachable!() };
-        codec::decode(&datagram.data).unwrap()
+        let query = codec::decode(&datagram.data).unwrap();
+        let put = Some(Put::Succession(Succession::new(&PEER, &successor)));
+        if number < 12 { query } else { Query { put, ..query } }
     };
     (0..16).map(write).collect()
 });
@@ -66,7 +65,7 @@ fn drive_a_mirror(steps: Vec<Step>) {
         let event = match step {
             Step::Page(values, damage, is_last, has_vote) => {
                 let value = |(at, time_ms)| match write(at).put.clone().unwrap() {
-                    Put::Roster(roster) => Value::Roster(roster),
+                    Put::Bulletin(bulletin) => Value::Bulletin(bulletin),
                     Put::Succession(succession) => Value::Succession(time_ms, succession),
                 };
                 let page = Exchange::Page { nonce, cursor: Cursor::default(), is_last, has_vote };
@@ -161,6 +160,8 @@ fn list(mirrors: &[&Identity]) -> LinkEvent {
         keys: Some(mirror.public().clone()),
         up: true,
         draining: false,
-        id: None, ..MirrorInfo::default() };
+        id: None,
+        ..MirrorInfo::default()
+    };
     LinkEvent::Mirrors(mirrors.iter().map(info).collect())
 }

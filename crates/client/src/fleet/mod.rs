@@ -8,8 +8,7 @@ use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::{
     Address, Hash, Identity, Now, Rng,
     fleet::{
-        Edit, EditError, Grant, Kind, Mark, Outcome, Refusal, Replica, Roster, Saved, Succession,
-        Ticket,
+        Edit, EditError, Grant, Kind, Mark, Outcome, Refusal, Replica, Roster, Succession, Ticket,
     },
 };
 use std::{
@@ -392,7 +391,7 @@ pub async fn use_ticket(
     is_new_worker: bool,
 ) -> Result<Replica> {
     let (membership, fleet) = (ticket.membership.clone(), ticket.membership.fleet_name.clone());
-    let mut replica = Replica::new(membership, identity.clone(), Saved::default(), Rng::system());
+    let mut replica = Replica::for_joining(membership, identity.clone(), Rng::system());
     let holder = Arc::new(Identity::from_seed(ticket.seed));
     let link = writers_link(relays, holder.clone());
     replica.read(Now::system());

@@ -5,8 +5,8 @@ use sealrun_protocol::{
     Envelope, Identity, Now, Rng, codec,
     coordinator::{Answer, Question},
     fleet::{
-        Bulletin, Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Saved,
-        Succession, Terms, Ticket, Value,
+        Bulletin, Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Succession,
+        Terms, Ticket, Value,
     },
     message::{ClientMessage, WorkerMessage},
     mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
@@ -174,12 +174,8 @@ impl Net {
     /// A new identity that has the ticket, and has not used it.
     pub fn holder(&mut self, ticket: &Ticket) -> User {
         let identity = self.identity();
-        let replica = Replica::new(
-            ticket.membership.clone(),
-            identity.clone(),
-            Saved::default(),
-            self.rng.fork(),
-        );
+        let replica =
+            Replica::for_joining(ticket.membership.clone(), identity.clone(), self.rng.fork());
         User { identity, replica }
     }
 

@@ -60,6 +60,8 @@ pub(super) struct History {
     /// Genuine changes that wait for the coordinator.
     left: Vec<Change>,
     is_settled: bool,
+    /// The log's signatures go unchecked until it reaches the ticket's head, which proves all before it.
+    pub is_hasty: bool,
 }
 
 impl Mark {
@@ -85,11 +87,15 @@ impl History {
             orphans,
             left,
             is_settled: false,
+            is_hasty: false,
         }
     }
 
     pub fn save(&self) -> Saved {
-        let (roster, entries) = (self.roster.clone(), self.log.entries().into());
+        let (roster, entries) = (
+            self.roster.clone(),
+            if self.is_hasty { Vec::new() } else { self.log.entries().into() },
+        );
         Saved { roster, entries, orphans: self.orphans.clone(), left: self.left.clone() }
     }
 
@@ -123,7 +129,7 @@ impl History {
 
     /// Whether the log has all that the issuer of this party's ticket knew.
     pub fn is_found(&self) -> bool {
-        self.reaches_ticket(&self.log)
+        !self.is_hasty && self.reaches_ticket(&self.log)
     }
 
     pub fn mark(&self) -> Mark {
@@ -139,7 +145,8 @@ impl History {
 
     /// Returns `false` at the first entry that follows none that is known, or breaks a rule.
     pub fn offer(&mut self, entries: Vec<Entry>) -> bool {
-        let are_valid = entries.into_iter().all(|entry| self.take(entry));
+        let are_valid =
+            entries.into_iter().all(|entry| self.take_hastily(&entry) || self.take(entry));
         if let Some(rival) = self.rival.take() {
             match self.prefers(&rival) {
                 true => self.follow(rival),
@@ -276,6 +283,22 @@ impl History {
         deltas.filter(|(_, delta)| delta.is_urgent() && delta.seen <= self.log.head().length)
     }
 
+    fn take_hastily(&mut self, entry: &Entry) -> bool {
+        let is_taken = self.is_hasty && self.log.append_unchecked(entry.clone());
+        if is_taken && self.reaches_ticket(&self.log) {
+            self.end_haste();
+        }
+        is_taken
+    }
+
+    fn end_haste(&mut self) {
+        let is_proven = self.membership.head.is_some_and(|head| self.log.contains(head));
+        if mem::take(&mut self.is_hasty) && !is_proven {
+            let unchecked = mem::replace(&mut self.log, Log::replay(self.membership.fleet, []));
+            unchecked.entries().iter().all(|entry| self.take(entry.clone()));
+        }
+    }
+
     fn take(&mut self, entry: Entry) -> bool {
         let (fleet, orderer) = (self.membership.fleet, entry.orderer());
         let Some((previous, change)) = entry.open(fleet) else { return false };
@@ -298,6 +321,9 @@ impl History {
             let is_valid = !(is_removed && is_news) && self.log.append(entry);
             self.is_settled &= !is_valid;
             return is_valid;
+        }
+        if self.is_hasty && self.log.contains(previous) {
+            self.end_haste();
         }
         if self.rival.as_ref().is_none_or(|rival| rival.head() != previous) {
             let trunk = self.rival.iter().chain([&self.log]).find(|log| log.contains(previous));

@@ -17,10 +17,7 @@ impl Log {
     /// For entries that were checked before. It stops at the first that does not follow.
     pub fn replay(fleet: Address, entries: impl IntoIterator<Item = Entry>) -> Self {
         let mut log = Self { entries: Vec::new(), heads: Vec::new(), state: State::new(fleet) };
-        for entry in entries {
-            let Some((_, effect)) = log.next(&entry) else { break };
-            log.push(entry, effect);
-        }
+        entries.into_iter().all(|entry| log.append_unchecked(entry));
         log
     }
 
@@ -63,6 +60,11 @@ impl Log {
                 && change.is_genuine(self.state.fleet)
         });
         valid.map(|(_, effect)| self.push(entry, effect)).is_some()
+    }
+
+    /// The same, but for its signatures.
+    pub fn append_unchecked(&mut self, entry: Entry) -> bool {
+        self.next(&entry).map(|(_, effect)| self.push(entry, effect)).is_some()
     }
 
     pub fn order(&mut self, change: &Change, effect: Effect, orderer: &Identity) {

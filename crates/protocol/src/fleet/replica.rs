@@ -124,6 +124,13 @@ impl Replica {
         replica
     }
 
+    /// For the use of a ticket. It saves checking the signatures of the entries that the ticket proves.
+    pub fn for_joining(membership: Membership, identity: Arc<Identity>, rng: Rng) -> Self {
+        let mut replica = Self::new(membership, identity, Saved::default(), rng);
+        replica.history.is_hasty = replica.membership().head.is_some();
+        replica
+    }
+
     /// A new fleet, whose founder is its administrator and one of its people. It is not yet published.
     pub fn found(fleet_name: String, name: String, founder: Arc<Identity>, mut rng: Rng) -> Self {
         let (secret, party) = (Secret(rng.bytes()), rng.u64());
