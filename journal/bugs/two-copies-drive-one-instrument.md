@@ -25,7 +25,8 @@ as for a job of 0.4.0, only missed entries count.
 
 **A wrong exception.** The pause was skipped if any shim of the job's supervisor was found on this machine without its worker. But a
 machine that was cloned with its memory has those shims too, while their twins run the job. For two copies on one machine the pause
-also hung on a race with the original's exit: the outside check's scene `clone` failed in 11 of 48 runs on a busy machine.
+also hung on a race with the original's exit: the outside check's scene `clone` failed in 11 of 48 runs on a busy machine, and
+in none of 60 afterwards. The exception stays only for `worker recover`, which is the owner's word that this machine's disk is gone.
 
 **The limit.** A clone of the whole disk that is made during the run, keeps the machine's ID and misses no entry has the same files as a
 worker after a power cut. To pause there would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.

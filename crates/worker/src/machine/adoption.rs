@@ -126,9 +126,10 @@ impl<D: Disk> Worker<D> {
                 if !finished.remarks.is_gone {
                     self.scheduler.start_nothing_before(self.now.tick + FENCE_WAIT);
                 }
-                // That copy may be cut off, and so never learn of its fence. Shims that are found
-                // here prove nothing, since a machine that was cloned with its memory has them too.
-                if self.supervision.foreign.contains(&job) {
+                // That copy may be cut off, and so never learn of its fence. A machine that was
+                // cloned with its memory has the shims too, but it needs no recovery.
+                let is_original = finished.remarks.is_gone && self.settings.is_recovery();
+                if self.supervision.foreign.contains(&job) && !is_original {
                     self.pause_if_sole(job)?;
                 }
             }
