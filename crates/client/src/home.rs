@@ -153,6 +153,13 @@ impl Home {
         }
     }
 
+    /// Every other key that the home has. It keeps each earlier one as `identity.ADDRESS`.
+    pub(crate) fn former_keys(&self) -> Vec<Arc<Identity>> {
+        let files = fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("identity."));
+        files.filter_map(|it| Some(read_identity(&it.path()).ok()??.into())).collect()
+    }
+
     pub(crate) fn is_rotating(&self) -> bool {
         self.dir.join(NEXT_IDENTITY).exists()
     }

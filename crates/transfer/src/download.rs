@@ -111,6 +111,10 @@ impl Download {
         }
     }
 
+    pub fn ask_as(&mut self, asker: &Identity) {
+        self.pass = Pass::new(asker, self.blob);
+    }
+
     /// A reserve is asked only for what no other source can give.
     pub fn add_source(&mut self, address: Address, reserve: bool, now: Duration) {
         self.puller.add_source(Route::bulk(address), reserve, now);

@@ -10,10 +10,11 @@ use crate::{
 };
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use sealrun_archive::Error;
-use sealrun_protocol::{Address, BlobId};
+use sealrun_protocol::{Address, BlobId, Identity};
 use sealrun_storage::on_disk;
 use std::{pin::pin, sync::Arc, time::Duration};
 
+const KEYS_TURN: Duration = Duration::from_secs(3);
 /// A download that gets nothing for this long looks for other sources.
 const STANDSTILL: Duration = Duration::from_secs(1);
 
@@ -32,6 +33,8 @@ pub struct Fetch {
     /// Where to look before pulling.
     pub inbox: Option<Inbox>,
     pub locate: Option<Locate>,
+    /// Earlier keys by which the sources may know the reader. All take turns until a piece comes.
+    pub former_keys: Vec<Arc<Identity>>,
     worker: Address,
     exchange: Exchange,
     mailbox: Mailbox,
@@ -46,6 +49,7 @@ impl Fetch {
             gives_up: false,
             inbox: None,
             locate: None,
+            former_keys: Vec::new(),
             worker,
             exchange: exchange.clone(),
             download: Download::new(&exchange.identity, worker, blob, len, mailbox.transfer),
@@ -81,6 +85,9 @@ impl Fetch {
         self.download.want(wanted.clone(), at_hand);
         let mut batches = FuturesUnordered::new();
         let (mut lookout, mut received) = (pin!(self.look_out(false)), self.received);
+        let mut keys =
+            self.former_keys.clone().into_iter().chain([self.exchange.identity.clone()]).cycle();
+        let mut next_key_at = (!self.former_keys.is_empty()).then(|| now() + KEYS_TURN);
         while !self.download.is_done() {
             while let Some(batch) = self.download.poll_batch() {
                 let sink = sink.clone();
@@ -101,6 +108,11 @@ impl Fetch {
                 }
                 Some(arrival) = self.mailbox.arrivals.recv() => self.handle(arrival),
                 () = sleep_until(self.download.poll_timeout(asked_at)) => {}
+                () = sleep_until(next_key_at), if self.download.received == 0 => {
+                    self.download.ask_as(&keys.next().expect("it has the present key"));
+                    self.handle(Arrival::Up);
+                    next_key_at = Some(now() + KEYS_TURN);
+                }
                 found = &mut lookout => {
                     let is_still = std::mem::replace(&mut received, self.received) == self.received;
                     lookout.set(self.look_out(is_still && found.is_none()));

@@ -13,8 +13,7 @@ def case_results_move_with_the_key():
         )
         until(lambda: rig.starts()["FC1"], "the start")
         rig.cli("worker", "stop", "--wait", "--dir", rig.dir / "seq")
-        if not CONTROL and rig.cli("rotate-key", user="ada", ok=False).returncode:
-            return "the change was refused"
+        CONTROL or rig.cli("rotate-key", user="ada")
         got = rig.cli("fetch", "seq/FC1", "--out", "got", "--wait", "20s", user="ada", ok=False)
         status = rig.job("status", "seq/FC1", user="ada")
         need(

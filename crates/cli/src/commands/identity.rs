@@ -96,7 +96,7 @@ pub async fn rotate(format: Format) -> Result<()> {
     let warn = |worker: &str| {
         output::note(format_args!(
             "{} has not confirmed the new key. Until it has, the old one can still read its \
-             results there, and the new one cannot",
+             results there, and your other machines cannot",
             text::word(worker)
         ))
     };

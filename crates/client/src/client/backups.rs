@@ -128,13 +128,8 @@ impl Client {
         self.identities().iter().find_map(|owner| unseal_recovery(owner, worker, &envelope))
     }
 
-    /// The present one first. The home keeps each earlier one as `identity.ADDRESS`.
     fn identities(&self) -> Vec<Arc<Identity>> {
-        let files = fs::read_dir(self.home().dir()).into_iter().flatten().flatten();
-        let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("identity."));
-        let earlier =
-            files.filter_map(|it| Identity::from_text(&fs::read_to_string(it.path()).ok()?).ok());
-        [self.home().identity()].into_iter().chain(earlier.map(Arc::new)).collect()
+        [self.home().identity()].into_iter().chain(self.home().former_keys()).collect()
     }
 
     /// Returns the keys, and the envelope that held them.

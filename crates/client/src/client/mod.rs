@@ -124,6 +124,7 @@ impl Client {
         let store = Store::new(outbox.await?, store::ROLL_BYTES);
         let mut core = Core::new(home.identity(), options.observer.clone(), Rng::system());
         core.set_boot_clock(boot::read);
+        core.set_former_keys(home.former_keys());
         let client = Self(
             Arc::new(Shared {
                 transfers: Transfers::new(home.identity(), home.relays().clone()),

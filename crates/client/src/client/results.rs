@@ -205,6 +205,11 @@ impl Client {
             Some(Verdict::Ended(outcome)) => outcome.holders.clone().unwrap_or_default(),
             _ => Vec::new(),
         };
-        Sources { worker, mirrors: book.mirrors_of(worker), holders }
+        Sources {
+            worker,
+            mirrors: book.mirrors_of(worker),
+            holders,
+            former_keys: state.core.former_keys_at(worker).into(),
+        }
     }
 }

@@ -4,7 +4,8 @@
 //! only if the worker cannot be reached, and only for the tasks that they describe.
 
 use super::{ABSENT_GAP, Core, QueryId};
-use sealrun_protocol::{Address, Now, message::ClientMessage};
+use sealrun_protocol::{Address, Identity, Now, message::ClientMessage};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A caller's wish to sign requests for one worker.
@@ -120,6 +121,16 @@ impl Core {
     pub fn has_others_card(&self, worker: Address) -> bool {
         let holder = self.book.worker(worker).and_then(|pinned| pinned.card_holder);
         holder.is_some_and(|holder| holder != self.identity.address())
+    }
+
+    pub fn set_former_keys(&mut self, keys: Vec<Arc<Identity>>) {
+        self.former_keys = keys;
+    }
+
+    /// A fleet's worker may have been off since a change of key, and its mirrors then know only an earlier one.
+    pub fn former_keys_at(&self, worker: Address) -> &[Arc<Identity>] {
+        let holder = self.book.worker(worker).and_then(|pinned| pinned.card_holder);
+        if holder == Some(self.identity.address()) { &[] } else { &self.former_keys }
     }
 
     /// A card alone will not do, since one comes with any reply and says nothing of the tasks.

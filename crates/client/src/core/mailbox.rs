@@ -6,7 +6,7 @@
 use super::{Book, Core, Fact, Record, peer::Peer};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
-    Address, Envelope, JobId, Now,
+    Address, Envelope, Identity, JobId, Now,
     mailbox::{ByteTag, Letter, MAX_SEARCH_TAGS, MailboxKey, Message, Name, Search},
     message::{ClientMessage, WorkerMessage},
     route::{Datagram, LinkCommand, Route},
@@ -14,6 +14,7 @@ use sealrun_protocol::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -41,6 +42,8 @@ pub(super) struct Mailbox {
     /// Whether the last whole round took in the requests that this process has made.
     had_own: bool,
     rounds_ended: u64,
+    /// The key that the last round used: 0 for the present one, and then each former one.
+    seeker: usize,
     repeats: u32,
     rest_until: Duration,
     last_number: u64,
@@ -193,7 +196,12 @@ impl Core {
     }
 
     fn mailbox_key(&self, worker: Address) -> MailboxKey {
-        MailboxKey::new(&self.identity, worker)
+        MailboxKey::new(self.seeker(worker), worker)
+    }
+
+    fn seeker(&self, worker: Address) -> &Arc<Identity> {
+        let former = self.peers.get(&worker).and_then(|peer| peer.mailbox.seeker.checked_sub(1));
+        former.and_then(|at| self.former_keys.get(at)).unwrap_or(&self.identity)
     }
 
     fn searches(&self, pick: impl Fn(&Round) -> bool) -> Vec<Address> {
@@ -212,11 +220,14 @@ impl Core {
         if !is_doubted && silence < SILENCE || !peer.permits.is_empty() {
             return None;
         }
+        let keys = 1 + self.former_keys_at(worker).len();
         // A request that was made a moment ago and has no receipt is hardly over.
         let has_own = silence >= SILENCE;
         let made_before_ms = if has_own { u64::MAX } else { started_ms };
         let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
         let is_resting = now.tick < mailbox.rest_until;
+        mailbox.seeker =
+            (mailbox.seeker + usize::from(!is_resting && !mailbox.sought.is_empty())) % keys;
         let had_own = std::mem::replace(&mut mailbox.had_own, has_own);
         let is_partial = is_resting && had_own == has_own && !mailbox.sought.is_empty();
         let (fresh, peer) = (std::mem::take(&mut mailbox.fresh), &self.peers[&worker]);
@@ -258,6 +269,7 @@ impl Core {
     /// Asks the present mirror for the tags from this place on. With no place, or nothing left
     /// there, it is the next mirror's turn.
     fn ask_mirror(&mut self, worker: Address, mut from: Option<usize>, now: Now) {
+        let seeker = self.seeker(worker).clone();
         let Some(Peer { mailbox, .. }) = self.peers.get_mut(&worker) else { return };
         let Some(mut round) = mailbox.round.take() else { return };
         while let Some(&mirror) = round.mirrors.last() {
@@ -270,7 +282,7 @@ impl Core {
             }
             let tags = round.asked.iter().map(|&at| round.tags[at]).collect();
             mailbox.last_number += 1;
-            let search = Search::new(&self.identity, worker, mailbox.last_number, tags);
+            let search = Search::new(&seeker, worker, mailbox.last_number, tags);
             let head = Envelope::Mailbox(Message::Search(search)).encode();
             self.commands.push_back(LinkCommand::Send(Datagram::new(Route::control(mirror), head)));
             round.give_up_at = now.tick + mailbox.patience();

@@ -68,6 +68,7 @@ use std::{
 
 pub struct Core {
     identity: Arc<Identity>,
+    former_keys: Vec<Arc<Identity>>,
     observer: Option<Arc<dyn Observer>>,
     rng: Rng,
     book: Book,
@@ -145,6 +146,7 @@ impl Core {
     pub fn new(identity: Arc<Identity>, observer: Option<Arc<dyn Observer>>, rng: Rng) -> Self {
         Self {
             identity,
+            former_keys: Vec::new(),
             observer,
             rng,
             book: Book::default(),

@@ -49,12 +49,14 @@ use std::{
 pub struct Transfers(Arc<Inner>);
 
 /// Where a result can be had. The worker is asked only for what no mirror gives.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Sources {
     pub worker: Address,
     pub mirrors: Vec<Address>,
     /// Those that the outcome names. The others are then asked only for what these do not give.
     pub holders: Vec<Address>,
+    /// Earlier keys by which they may still know this user.
+    pub former_keys: Vec<Arc<Identity>>,
 }
 
 /// In bytes.
@@ -281,6 +283,7 @@ impl Transfers {
         fetch.add_source(from.worker, true);
         (fetch.gives_up, fetch.inbox) = (true, Some(self.0.inbox.clone()));
         fetch.locate = self.0.locate.get().cloned();
+        fetch.former_keys.clone_from(&from.former_keys);
         fetch
     }
 }

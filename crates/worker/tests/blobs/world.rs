@@ -174,6 +174,7 @@ impl World {
 
     pub fn sources(&self) -> Sources {
         Sources {
+            former_keys: Vec::new(),
             worker: self.worker.address(),
             mirrors: (0..3).map(|n| self.mirror(n)).collect(),
             holders: self.named.clone(),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod joining;
+mod lease;
 mod left;
 mod offices;
 mod relay;
