@@ -17,7 +17,7 @@ def case_the_coordinator_learns_of_it_from_alice():
         fleet(rig), invite(rig, "bob")
         rig.cli("fleet", "admin", "bob", "--wait", "60s")
         rig.kill("seq"), rig.kill("relay0")
-        shutil.copytree(rig.dir / "relay0/mirror", rig.dir / "past")
+        shutil.copytree(rig.dir / "relay0/mirror", rig.dir / "past", ignore=shutil.ignore_patterns("*.sock"))
         rig.start_relay(0), add_fleet_worker(rig, "seq2")
         rig.cli("run", "seq2", *FC1)
         rig.kill("seq2"), rig.kill("relay0")
