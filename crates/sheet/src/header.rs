@@ -9,8 +9,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROWS: usize = 1000;
 /// Illumina's list of samples. Their other data sections repeat it for one program each.
 const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
-/// The last words of the names of Illumina's sections.
-const SECTION_KINDS: [&str; 5] = ["Data", "Settings", "Header", "Reads", "Manifests"];
+/// The last words of the names of Illumina's sections that hold names and values, and no table.
+const SETTINGS: [&str; 4] = ["Settings", "Header", "Reads", "Manifests"];
 /// Sections whose short lines are no samples.
 const NOTES: [&str; 4] = ["note", "notes", "comment", "comments"];
 
@@ -61,8 +61,11 @@ impl Table {
         }
         if let [_, _, ..] = tables[..] {
             let names: Vec<_> = tables.iter().filter_map(|it| it.section.as_deref()).collect();
-            let why =
-                format!("the sections {} all fit; --section NAME chooses one", names.join(", "));
+            let advice = match names.iter().all(|it| is_alike(it, names[0])) {
+                true => "run each from a sheet of its own",
+                false => "--section NAME chooses one",
+            };
+            let why = format!("the sections {} all fit; {advice}", names.join(", "));
             return Err(Problem::whole(why));
         }
         tables.pop().ok_or_else(|| Problem::whole(wanted.lack()))
@@ -93,7 +96,27 @@ impl Table {
     pub fn other_sections(&self, text: &str) -> impl Iterator<Item = (usize, String)> {
         records(text, self.separator).filter_map(|record| {
             let name = record.section().filter(|_| record.number != self.start)?;
-            (!is_of_kind(name, &SECTION_KINDS)).then(|| (record.number, format!("[{name}]")))
+            let is_known =
+                is_of_kind(name, &SETTINGS) || self.is_repeated() && is_of_kind(name, &["Data"]);
+            (!is_known).then(|| (record.number, format!("[{name}]")))
+        })
+    }
+
+    /// Whether the other data sections list its samples again, for one program each.
+    fn is_repeated(&self) -> bool {
+        self.section.iter().any(|it| is_alike(it, "BCLConvert_Data"))
+    }
+
+    /// A section's name in the table that is commented out, although the row below it is not.
+    pub fn commented_label(&self, text: &str) -> Option<usize> {
+        let mut label = None;
+        self.rows(text).find_map(|mut row| {
+            if !row.is_comment() {
+                return label;
+            }
+            row.cells = Vec::from_iter(row.headings().map(String::from));
+            label = row.section().map(|_| row.number);
+            None
         })
     }
 
@@ -105,6 +128,7 @@ impl Table {
         }
         let below = records(text, self.separator).skip_while(|it| it.number <= self.header.number);
         let (mut label, mut plate, mut is_notes) = (None, None::<Plate>, false);
+        let mut is_settings = false;
         // The columns that every job fills.
         let filled = LazyCell::new(|| {
             let mut columns = Vec::from_iter(0..self.header.cells.len());
@@ -120,11 +144,9 @@ impl Table {
         };
         for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
             if let Some(name) = record.section() {
-                let is_data = wanted.is_data(name);
-                let may_hold_jobs = is_data || !is_of_kind(name, &SECTION_KINDS);
-                label = may_hold_jobs.then_some(record.number);
+                (label, is_settings) = (Some(record.number), is_of_kind(name, &SETTINGS));
                 (plate, is_notes) = (None, is_of_kind(name, &NOTES));
-            } else if let Some(number) = label {
+            } else if let Some(number) = label.filter(|_| !is_settings || record.filled() > 2) {
                 let named = || self.header.headings().filter(|it| !it.is_empty());
                 // Another table about the same samples or projects has a header of its own.
                 if plate.is_none() && named().any(|it| record.has(it)) {
@@ -132,9 +154,7 @@ impl Table {
                     let is_whole = has_keys
                         || named().all(|it| record.has(it))
                             && (self.header.filled() > 1 || record.filled() == 1);
-                    // Beside that section, the others list its samples for one program each.
-                    let is_illumina = self.section.iter().any(|it| is_alike(it, "BCLConvert_Data"));
-                    let counts = |name: &str| is_whole || !is_illumina && wanted.uses(name);
+                    let counts = |name: &str| is_whole || !self.is_repeated() && wanted.uses(name);
                     plate = self.plate(text, &record, counts);
                     label = label.filter(|_| plate.is_some());
                 } else if plate
@@ -286,7 +306,7 @@ fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
     let (mut is_searched, mut searched) = (wanted.columns.section.is_none(), 0);
     for record in records(text, separator) {
         if let Some(name) = record.section() {
-            (is_searched, searched) = (true, 0);
+            (is_searched, searched) = (wanted.is_data(name) || !is_of_kind(name, &SETTINGS), 0);
             parts.push((Some(name.to_owned()), record.number, None));
         } else if is_searched && searched < MAX_TITLE_ROWS {
             let (.., best) = parts.last_mut().expect("it starts with one");

@@ -50,22 +50,40 @@ pub fn read(
         let why = "it looks like a job, but is in no section; keep one table of jobs in a file";
         Err(Problem::in_row(row, why))
     });
+    let commented = table.commented_label(text).map(|row| {
+        let why = "a comment does not end the table, so the rows below this name would run; if \
+                   they are another section, remove the '#', and if they are all jobs, the brackets";
+        Err(Problem::in_row(row, why))
+    });
     let header = table.header.misquoted.map(|index| {
         Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
     });
     let above = outsider.into_iter().chain(titles(text, table, wanted)).chain(header);
     let row = move |record: Record| match record.first() {
-        Some(first) if table.section.is_some() && first.starts_with('[') => {
+        Some(first) if table.section.is_some() && first.starts_with('[') || is_label(first) => {
             let why = format!(
                 "{first:?} starts like a section's name, but the row has more; put such a name \
                  in a row of its own, and a value like it in a later column"
             );
             Err(Problem::in_row(record.number, why))
         }
+        _ if record.cells.iter().any(|it| it.ends_with("[Header]")) && !record.is_comment() => {
+            let why = "another sheet seems to begin in this row, at [Header]; run each sheet alone";
+            Err(Problem::in_row(record.number, why))
+        }
         _ => entry(&headings, table.separator.into(), record),
     };
     let sections = table.other_sections(text).map(|(row, name)| Ok(Entry::Section(row, name)));
-    above.chain(rows.map(row)).chain(end).chain(sections)
+    above.chain(rows.map(row)).chain(commented).chain(end).chain(sections)
+}
+
+/// Whether a cell starts with a word in brackets. A formula such as `[Na+]` or `[3H]` is none.
+fn is_label(cell: &str) -> bool {
+    let parts = cell.strip_prefix('[').and_then(|rest| rest.split_once(']'));
+    parts.is_some_and(|(name, rest)| {
+        name.split(|c: char| !c.is_alphabetic()).any(|word| word.chars().count() > 3)
+            && !rest.starts_with(char::is_alphanumeric)
+    })
 }
 
 /// Jobs come to be above the header when it is sorted with them, or when sheets are joined.

@@ -153,6 +153,13 @@ fn any_section_ends_the_table_and_the_advice_runs_none_of_it() {
 }
 
 #[test]
+fn formulas_and_whole_sections_in_comments_are_no_labels() {
+    let sheet = "sample,cycles\n[Na+].[Cl-],1\n[3H] water,2\n#[old]\n#S9,9\nS3,3\n";
+    let found = jobs(sheet, "--worker seq --task run");
+    assert_eq!(found[..3], ["seq run - 1 [Na+].[Cl-]", "seq run - 2 [3H] water", "seq run - 3 S3"]);
+}
+
+#[test]
 fn options_never_override_or_lose_a_cell_in_silence() {
     for (sheet, expected) in [
         (
