@@ -53,6 +53,12 @@ pub fn list(dir: &Path) -> io::Result<Vec<Kept>> {
     Ok(all)
 }
 
+/// The folder of files that belong to no result, unless it is empty. [`list`] has only those of known jobs.
+pub(crate) fn left_over(dir: &Path) -> io::Result<Option<PathBuf>> {
+    let folder = sealrun_runner::run_folder_of(dir)?.join(SCRATCH_FOLDER);
+    Ok((folder.try_exists()? && fs::read_dir(&folder)?.next().is_some()).then_some(folder))
+}
+
 /// Unpacks a result that the worker in `dir` has stored. It may be running.
 pub fn save_result(dir: &Path, payload: &Payload, dest: &Path) -> anyhow::Result<()> {
     let is_whole = crate::blobs::save_stored(&dir.join(BLOBS), payload, dest)?;

@@ -40,4 +40,13 @@ def case_output_that_was_never_delivered_needs_the_folder():
         need(done.returncode == 1 and "worker kept" in done.stderr, f"it said {done.stderr!r}")
 
 
+def case_a_file_that_is_in_no_result_needs_the_folder():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user(), tasks=shell_task("astray", "echo ACGT | tee log ../../reads"))
+        rig.cli("run", "w", "astray")
+        until((rig.dir / "w.jobs/left/reads").exists, "the file to be set aside")
+        done = worker(rig, "retire")
+        need(done.returncode == 1 and "w.jobs/left" in done.stderr, f"it said {done.stderr!r}")
+
+
 main(globals())

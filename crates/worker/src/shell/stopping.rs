@@ -60,6 +60,13 @@ pub async fn retire(dir: &Path) -> Result<()> {
         "stopped, but output that was never delivered is on this disk alone (jobs: {kept}). Keep \
          {folder}, save or remove that with `sealrun worker kept`, start the worker, and repeat this"
     );
+    if let Some(left) = crate::kept::left_over(dir)? {
+        bail!(
+            "stopped, but tasks wrote files that are in no result, and on this disk alone. Save or \
+             remove what {} holds, start the worker, and repeat this",
+            left.display()
+        );
+    }
     Ok(())
 }
 
