@@ -46,18 +46,14 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     let dir = &dir.canonicalize()?;
     let (last, inside) = (named_by(dir)?, dir.join(INSIDE));
     let explain = |error: io::Error| {
-        io::Error::other(format!(
-            "cannot take over {}, which may hold jobs' output: {error}. Give it to this account, \
-             with room to copy it, or delete {} to go without it",
-            last.display(),
-            dir.join(POINTER).display()
-        ))
+        let (why, pointer) = (cannot_take(&last, error), dir.join(POINTER));
+        io::Error::other(format!("{why}, or delete {} to go without it", pointer.display()))
     };
     let exists = match last == inside {
         true => last.try_exists()?,
         false => marker(&last).map_err(explain)?.is_some_and(|it| it.0 == worker.to_string()),
     };
-    let mode = if serves_another(&last, dir)? { Mode::Copy } else { Mode::Move };
+    let mode = mode_for(&last, dir)?;
     let chosen = if exists && mode == Mode::Move && shims_in(&last)? > 0 {
         // Running tasks keep the paths that they were given.
         last.clone()
@@ -74,6 +70,9 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     } else {
         write_marker(&chosen, dir, worker)?;
     }
+    if !exists {
+        bring_unnamed(dir, &chosen, worker)?;
+    }
     if chosen != last {
         if exists {
             import::import(&last, &chosen, mode).map_err(explain)?;
@@ -87,11 +86,49 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
 /// Likewise for a worker that is being rebuilt. Its folder is often moved or given to another account
 /// next, so nothing new is made beside it.
 pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
-    let beside = name_beside(&dir.canonicalize()?, worker).and_then(|it| marker(&it));
-    match beside {
+    let (inside, dir) = (dir.join(INSIDE), &dir.canonicalize()?);
+    match name_beside(dir, worker).and_then(|it| marker(&it)) {
         Ok(Some(_)) => prepare_run_folder(dir, worker),
-        _ => Ok(dir.join(INSIDE)),
+        _ => bring_unnamed(dir, &inside, worker).map(|()| inside),
     }
+}
+
+/// For a worker that has lost track of its run folder, which may lie beside it under a former name.
+/// One in which shims work is left to adoption, which finds it through them.
+fn bring_unnamed(dir: &Path, to: &Path, worker: Address) -> io::Result<()> {
+    // A folder that cannot be read is another account's.
+    let names = dir.parent().and_then(|it| folders::names_in(it).ok()).unwrap_or_default();
+    let is_run_folder = |name: &&PathBuf| {
+        name.extension().is_some_and(|it| it.as_bytes().starts_with(INSIDE.as_bytes()))
+    };
+    let address = worker.to_string();
+    for found in names.iter().filter(is_run_folder).map(|name| dir.with_file_name(name)) {
+        let is_its_own = matches!(marker(&found), Ok(Some((named, _))) if named == address);
+        if is_its_own && found != to && is_trusted(&found, dir)? && shims_in(&found)? == 0 {
+            import::import(&found, to, mode_for(&found, dir)?).map_err(|error| {
+                io::Error::other(format!("{}, or move it away", cannot_take(&found, error)))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn mode_for(run_folder: &Path, dir: &Path) -> io::Result<Mode> {
+    Ok(if serves_another(run_folder, dir)? { Mode::Copy } else { Mode::Move })
+}
+
+fn cannot_take(run_folder: &Path, error: io::Error) -> String {
+    format!(
+        "cannot take over {}, which may hold jobs' output: {error}. Give it to this account, with \
+         room to copy it",
+        run_folder.display()
+    )
+}
+
+/// In a folder such as /tmp, any account can take a name.
+fn is_trusted(run_folder: &Path, dir: &Path) -> io::Result<bool> {
+    let found = run_folder.symlink_metadata()?;
+    Ok(found.is_dir() && [os::account(), dir.metadata()?.uid()].contains(&found.uid()))
 }
 
 fn name_beside(dir: &Path, worker: Address) -> io::Result<PathBuf> {
@@ -123,9 +160,10 @@ fn make_beside(dir: &Path, worker: Address) -> io::Result<PathBuf> {
 }
 
 fn is_available(path: &Path, dir: &Path, worker: Address) -> io::Result<bool> {
-    let Some(found) = if_present(path.symlink_metadata())? else { return Ok(true) };
-    // In a folder such as /tmp, any account can take a name.
-    if !found.is_dir() || ![os::account(), dir.metadata()?.uid()].contains(&found.uid()) {
+    if if_present(path.symlink_metadata())?.is_none() {
+        return Ok(true);
+    }
+    if !is_trusted(path, dir)? {
         return Ok(false);
     }
     Ok(match marker(path)? {
