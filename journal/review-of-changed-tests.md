@@ -11,12 +11,10 @@ Most changes were to set-ups, or were stricter. Several were weaker. Some of tho
 ### The product notices less, and a job can succeed with older bytes
 
 Jobs now run in [a folder of their own](the-run-folder.md), and shims no longer guess at restores from the times of files. So a restore of the worker's folder
-is harmless, and its tests now demand a whole success. But some restores of the run folder go unseen, which 0.4.0 saw. **This is a regression, and a known issue.**
+is harmless, and its tests now demand a whole success. But some restores of the run folder go unseen, which 0.4.0 saw. Those of single files [are seen again](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md), within limits.
 
 | Test | What is no longer demanded |
 |---|---|
-| `a_file_that_is_put_back_from_a_backup_is_noticed`, deleted | That one restored file is noticed. |
-| `restore-in-place-of-a-fresh-file`, `restore-of-a-deleted-or-fresh-file` | That a restore of `out` alone is noticed. A task that returns to a checkpoint makes the same calls. This and the row above live on as an expected failure, `restore-of-only-a-jobs-output-succeeds`. |
 | The outside scene `restored_around_the_exit` | It put the task's own file back first, and the rest after the exit. It now restores only the worker's folder, and no scene does the same to the run folder. |
 | `a_restore_is_noticed_by_a_shim_that_slept_through_it` and `a_backup_is_outdated_once_it_has_been_taken`, deleted; `a_restore_is_noticed_once_the_counter_has_advanced`, which now waits | That a backup and its restore are noticed if both fall between two of a shim's checks. |
 | The scripts that rename a folder and rename it back | They are unchanged, but their rename no longer reaches the job. One of the run folder that is undone within 100 ms goes unseen. |

@@ -21,8 +21,8 @@ Only the first of the rejected options was built.
 | A setting | Settings are journalled, and come back on other machines. An empty `NAME.jobs` that the administrator makes does the same. |
 
 Where the worker's folder is a mount point or its parent is closed, jobs stay inside, with a warning. Beside a container's only volume, owed output would go
-with the container, which is worse. Refusing to start would stop every such worker at its upgrade. There a restore of the whole folder still
-interrupts a job. One of single files goes unseen, although 0.4.0 saw it if it kept their times.
+with the container, which is worse. Refusing to start would stop every such worker at its upgrade. There a restore of the folder still
+interrupts a job.
 
 ## Following the worker
 
@@ -47,7 +47,9 @@ task's `mkdir -p` then covers up. At first any removal was, which interrupted 20
 succeed. The shim holds the removed folder open, and its time shows that nothing was ever put there.
 
 The counter lies outside the job's folder, so at first a restore of that folder alone went unseen. The shim now also touches a link there. That
-costs each job a link and an unlink, which we have not measured. [A restore of `SEALRUN_OUT` alone](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md) is still unseen.
+costs each job a link and an unlink, which we have not measured. [A restore of `SEALRUN_OUT` alone](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md) needs a check of single files.
+
+A worker that was recovered under another name [missed its run folder](bugs/a-worker-under-a-new-name-misses-its-run-folder.md).
 
 ## The cost in a flood
 

@@ -53,7 +53,7 @@ pub mod machine {
     pub use crate::handover::Handover;
     pub use crate::queue::{Queue, Wires};
     pub use crate::slot::{Draft, JobFiles, Slot};
-    pub use crate::verdict::{EndRules, Orphan, Status, Verdict};
+    pub use crate::verdict::{Change, EndRules, FileState, Orphan, Rewinds, Status, Verdict};
     pub use crate::wire::{Offer, Stop, Ticket};
 }
 

@@ -18,7 +18,7 @@ def case_only_the_jobs_folder_in_place():
 
 def case_a_task_may_go_back_to_its_own_checkpoint():
     first, second = "echo 0 > fit; rsync -a ./ ~/saved", "echo NaN > fit; sleep 1; rsync -a ~/saved/ ."
-    is_noticed(":", (first, second, {"fit": "0\n"}))
+    is_noticed(":", (first, second, {"fit": "0\n"}), more="rewinds = true")
 
 
 main(globals())

@@ -20,4 +20,23 @@ def case_one_file_is_put_back_with_its_time():
     is_noticed("cp -p $OLD/$JOB/out/reads $JOB/out", APPEND)
 
 
+def case_it_is_put_back_from_an_archive():
+    is_noticed("tar -cC $OLD $JOB/out/reads | tar -x", APPEND, 3)
+
+
+def case_its_writer_has_it_open():
+    steps = "exec 3>> reads; sleep 1; echo 1 >&3", "echo 2 >&3", APPEND[2]
+    for tool in "cp -p", "rsync -a":
+        is_noticed(f"{tool} $OLD/$JOB/out/reads $JOB/out", steps, 3)
+
+
+def case_a_folder_inside_is_swapped():
+    steps = (
+        "mkdir lane; echo 1 > lane/reads; trap 'mv lane/* .; rmdir lane' EXIT",
+        "echo 2 >> lane/reads",
+        APPEND[2],
+    )
+    is_noticed("mv $JOB/out/lane ../broken; mv $OLD/$JOB/out/lane $JOB/out", steps)
+
+
 main(globals())

@@ -5,6 +5,7 @@ use sealrun_protocol::job::{State, Verdict};
 /// What a job's note says when it fails for a process that its task left.
 const BLAMES_A_LEFTOVER: &str = "still writing its result";
 const BLAMES_A_HELPER: &str = "in the background";
+const BLAMES_A_RESTORE: &str = "went back to an earlier version";
 
 #[derive(Default)]
 pub struct Facts {
@@ -35,6 +36,8 @@ impl Facts {
             "failed for a helper that it had stopped itself"
         } else if note.contains(BLAMES_A_LEFTOVER) && !self.was_stopped {
             "failed for a daemon that its task declares"
+        } else if note.contains(BLAMES_A_RESTORE) && !self.was_stopped {
+            "was interrupted for a file that its task had only copied again"
         } else {
             return None;
         })

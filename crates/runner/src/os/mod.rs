@@ -3,6 +3,7 @@
 #[cfg(not(target_os = "linux"))]
 compile_error!("a sealrun worker needs Linux");
 
+mod changes;
 mod channel;
 mod descendants;
 mod inherited;
@@ -30,6 +31,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::fs::OFlags;
 pub use rustix::process::Pid;
 
+pub use changes::TreeWatch;
 pub use channel::{Bell, Channel};
 pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
 pub use inherited::{most_slots, raise_file_size, raise_open_files, restore_defaults};

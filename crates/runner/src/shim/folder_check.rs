@@ -5,6 +5,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -83,6 +84,12 @@ impl OutFolder {
     /// Whether no folder has taken the place of one that was removed.
     pub fn is_missing(&self) -> bool {
         self.out.is_replaced()
+    }
+
+    /// From the job's start to the latest stamp, by the disk's clock, which on a share is not this
+    /// machine's.
+    pub fn lifetime(&self) -> Range<SystemTime> {
+        self.made_at + COARSEST_TIME..self.stamped_at.unwrap_or_else(SystemTime::now)
     }
 
     /// Returns whether it had one of its earlier times.

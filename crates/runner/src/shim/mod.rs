@@ -5,6 +5,7 @@
 
 mod detached;
 mod environment;
+mod file_check;
 mod folder_check;
 mod logs;
 mod unstored;

@@ -56,6 +56,7 @@ pub struct Task {
     timeout: Option<Duration>,
     linger: Option<Duration>,
     daemons: Option<Vec<String>>,
+    rewinds: bool,
     stop_grace: Duration,
     max_output: u64,
     stops_at_limit: bool,
@@ -173,8 +174,8 @@ impl Tasks {
 
 impl Task {
     /// Changes with anything that changes what a job does, but not with descriptions,
-    /// `slots`, `require_key`, `reserve`, `linger`, `daemons`, `stop_grace`, `pause_on_interrupt` or
-    /// `readers`.
+    /// `slots`, `require_key`, `reserve`, `linger`, `daemons`, `rewinds`, `stop_grace`,
+    /// `pause_on_interrupt` or `readers`.
     pub fn digest(&self) -> Hash {
         self.digest
     }
@@ -243,6 +244,7 @@ impl Task {
                 stop_grace: self.stop_grace,
                 linger: self.linger.unwrap_or(DEFAULT_LINGER),
                 daemons: self.daemons.clone().unwrap_or_default(),
+                rewinds: self.rewinds,
             },
             max_output: self.max_output,
             stops_at_limit: self.stops_at_limit,
@@ -296,6 +298,8 @@ struct Definition {
     timeout: Option<String>,
     linger: Option<String>,
     daemons: Option<Vec<String>>,
+    #[serde(default)]
+    rewinds: bool,
     stop_grace: Option<String>,
     max_output: Option<Scalar>,
     reserve: Option<Scalar>,
@@ -363,6 +367,7 @@ impl TryFrom<Definition> for Task {
             stop_grace: duration("stop_grace", written.stop_grace)?.unwrap_or(DEFAULT_STOP_GRACE),
             reserve: size("reserve", written.reserve)?,
             daemons: written.daemons,
+            rewinds: written.rewinds,
             slots: written.slots,
             require_key: written.require_key,
             pause_on_interrupt: written.pause_on_interrupt,

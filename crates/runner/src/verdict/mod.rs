@@ -3,8 +3,10 @@
 //! It never asks what a process seems to be doing: an idle one may be waiting to write a result.
 
 mod orphans;
+mod rewinds;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use libc::{SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM};
@@ -12,6 +14,7 @@ use libc::{SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM};
 use crate::{End, Remarks};
 use orphans::Orphans;
 pub use orphans::{EndRules, Orphan, SSH_MASTER};
+pub use rewinds::{Change, FileState, Rewinds};
 
 /// How scripts stop their helpers. SIGPIPE then reaches those that fed one.
 const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
@@ -36,6 +39,8 @@ pub struct Verdict {
     /// Something outside the job may have told its processes to end.
     is_shut_down: bool,
     is_replaced: bool,
+    /// The first file that went back to an earlier version.
+    rewound: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -99,6 +104,11 @@ impl Verdict {
         self.is_replaced = true;
     }
 
+    /// A restore or the task itself has put a file back, and Linux does not say which.
+    pub fn handle_rewound(&mut self, file: PathBuf) {
+        self.rewound.get_or_insert(file);
+    }
+
     /// The task's own process has ended. An error says why it never became the task's program.
     pub fn handle_exit(&mut self, exit: Result<Status, String>, now: Duration) {
         self.orphans.handle_command_exit(now);
@@ -146,9 +156,10 @@ impl Verdict {
         self.remarks.may_start_later = matches!(end, End::NotStarted(_));
         if matches!(end, End::Exited(_) | End::Signalled(_)) {
             let doubts = [(self.is_shut_down, SHUT_DOWN), (self.is_replaced, REPLACED)];
-            for (_, why) in doubts.into_iter().filter(|(holds, _)| *holds) {
+            let doubts = doubts.into_iter().filter_map(|(holds, why)| holds.then_some(why));
+            for why in doubts.map(String::from).chain(self.rewound.map(rewound)) {
                 self.remarks.unvouched = true;
-                self.remarks.note(why.into());
+                self.remarks.note(why);
             }
         }
         self.remarks.unvouched &= end.may_have_run();
@@ -185,6 +196,14 @@ impl Verdict {
 fn list<'a>(texts: impl IntoIterator<Item = &'a String>) -> String {
     let texts = texts.into_iter().take(MAX_NAMED_PROGRAMS);
     Vec::from_iter(texts.map(|text| text.escape_debug().to_string())).join(", ")
+}
+
+fn rewound(file: PathBuf) -> String {
+    format!(
+        "{:?} went back to an earlier version, as in a restore; if the task does that itself, give \
+         it `rewinds = true`",
+        file.file_name().unwrap_or_default()
+    )
 }
 
 fn advice<'a>(names: impl IntoIterator<Item = &'a String>) -> String {

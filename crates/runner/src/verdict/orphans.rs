@@ -16,7 +16,7 @@ pub const SSH_MASTER: &str = "ssh [mux]";
 /// The daemons of SSH and GnuPG, which only answer other programs and write no result.
 const AGENTS: [&str; 6] = [SSH_MASTER, "ssh-agent", "gpg-agent", "dirmngr", "keyboxd", "scdaemon"];
 
-/// What a task's settings say about the end of its processes.
+/// What a task's settings say about how its jobs end.
 #[derive(Debug, Clone, Default, Encode, Decode)]
 pub struct EndRules {
     #[n(0)]
@@ -25,6 +25,9 @@ pub struct EndRules {
     pub linger: Duration,
     #[n(2)]
     pub daemons: Vec<String>,
+    /// Whether the task itself puts files of its output back.
+    #[n(3)]
+    pub rewinds: bool,
 }
 
 #[derive(Debug, Clone)]

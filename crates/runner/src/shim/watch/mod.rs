@@ -9,6 +9,7 @@ use std::{fs, io};
 
 use sealrun_protocol::{Now, job::Span};
 
+use super::file_check::FileCheck;
 use super::folder_check::{Counter, OutFolder};
 use super::logs::{Logs, MEMORY_BYTES};
 use super::{Order, Running, Shim};
@@ -31,6 +32,8 @@ const SAVE_AFTER: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How often a shim looks at its children and its job's folder, and without a worker for an order.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Shorter jobs are spared the cost of a watch on their files.
+const WATCH_FILES_AFTER: Duration = Duration::from_millis(500);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
 /// A task is stopped at once when its logs are this far past `max_output`. Two pipes hold as much.
@@ -56,6 +59,8 @@ pub fn watch(
         workspace,
         counter,
         out,
+        files: None,
+        watch_files_at: (!offer.launch.end_rules.rewinds).then(|| began + WATCH_FILES_AFTER),
         began,
         turn: turn.map(|turn| (Instant::now() + TURN_LASTS, turn)),
         verdict: Verdict::new(offer.launch.end_rules.clone()),
@@ -85,6 +90,7 @@ pub fn watch(
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.announce(None);
     watch.check_folder();
+    watch.files = None;
     if watch.out.is_missing() {
         watch.verdict.handle_replaced();
     }
@@ -128,6 +134,8 @@ struct Watch<'a> {
     workspace: PathBuf,
     counter: Counter,
     out: OutFolder,
+    files: Option<FileCheck>,
+    watch_files_at: Option<Instant>,
     began: Instant,
     /// With the time to give it up.
     turn: Option<(Instant, Turn)>,
@@ -299,6 +307,9 @@ impl Watch<'_> {
     fn look(&mut self) {
         self.shim.lock.renew();
         self.counter.advance();
+        if self.watch_files_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.watch_files();
+        }
         self.check_folder();
         self.look_at_orphans();
         self.announce(self.verdict.awaited());
@@ -363,6 +374,21 @@ impl Watch<'_> {
         }
         if self.out.advance_stamp() {
             self.verdict.handle_overwritten();
+        }
+        if let Some(file) = self.files.as_mut().and_then(|it| it.look(self.out.lifetime().end)) {
+            self.verdict.handle_rewound(file);
+        }
+    }
+
+    fn watch_files(&mut self) {
+        let (workspace, job) =
+            (self.shim.folders.full_name(&self.workspace), self.offer.launch.job);
+        match FileCheck::new(workspace, self.shim.setup.slot, self.out.lifetime().start) {
+            Ok(files) => self.files = Some(files),
+            Err(error) => self.shim.warn(format!(
+                "a restore of single files of job {job} would go unnoticed: {error}; raise the \
+                 limits in /proc/sys/fs/inotify"
+            )),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The ways in which a task's processes end, played to the production `Verdict` as a shim would see
 //! them. Each knows what really became of the work, which the verdict is never told.
 
+use super::rewinding::{self, REPEATED_COPY, RESTORE};
 use sealrun_runner::{
     End,
     machine::{EndRules, Orphan, Status, Verdict},
@@ -38,6 +39,8 @@ pub enum Ending {
     Timeout,
     Shutdown,
     FolderIsDeleted,
+    FileIsRestored,
+    FileIsCopiedTwice,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,7 +60,7 @@ struct Helper {
 
 pub fn rules() -> EndRules {
     let [stop_grace, linger] = [GRACE_MS, LINGER_MS].map(Duration::from_millis);
-    EndRules { stop_grace, linger, daemons: vec![DAEMON.into()] }
+    EndRules { stop_grace, linger, daemons: vec![DAEMON.into()], rewinds: false }
 }
 
 impl Ending {
@@ -68,10 +71,10 @@ impl Ending {
             3 => &[WriterFails, DetachedWriterIsTerminated],
             4 => &[WriterIsKilled, DetachedWriterIsTerminatedAtTheExit],
             5 => &[DaemonIsLeft, DaemonIsKilled],
-            6 => &[TaskStopsItsHelper, HelperIsStoppedWithItsParent],
+            6 => &[TaskStopsItsHelper, HelperIsStoppedWithItsParent, FileIsCopiedTwice],
             7 => &[WriterIsTerminatedLate],
             8 => &[Timeout, WriterOutstaysLinger],
-            9 => &[Shutdown, FolderIsDeleted],
+            9 => &[Shutdown, FolderIsDeleted, FileIsRestored],
             10 => &[WriterFinishesLate, MachinePausesUnderAWriter, DiskHoldsUpAWriter],
             _ => &[Plain],
         }
@@ -114,6 +117,8 @@ impl Ending {
             Self::Timeout => verdict.handle_stop(Some(End::TimedOut)),
             Self::Shutdown => verdict.handle_shutdown(),
             Self::FolderIsDeleted => verdict.handle_replaced(),
+            Self::FileIsRestored => rewinding::play(RESTORE, verdict),
+            Self::FileIsCopiedTwice => rewinding::play(REPEATED_COPY, verdict),
             _ => {}
         }
     }
@@ -122,8 +127,10 @@ impl Ending {
         use {Status::Code, Work::*};
         let (soon, late) = (EXIT_MS + GRACE_MS / 2, EXIT_MS + 2 * GRACE_MS);
         let (name, orphaned_ms, ends_ms, status, work) = match self {
-            Self::Plain | Self::CommandFails => return (None, Whole),
-            Self::Timeout | Self::Shutdown | Self::FolderIsDeleted => return (None, Cut),
+            Self::Plain | Self::CommandFails | Self::FileIsCopiedTwice => return (None, Whole),
+            Self::Timeout | Self::Shutdown | Self::FolderIsDeleted | Self::FileIsRestored => {
+                return (None, Cut);
+            }
             Self::WriterFinishesLate => ("gzip", EXIT_MS, late, Code(0), Whole),
             Self::WriterFails => ("gzip", EXIT_MS, soon, Code(1), Failed),
             Self::WriterIsKilled => ("gzip", EXIT_MS, EXIT_MS, KILLED, Failed),

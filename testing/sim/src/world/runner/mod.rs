@@ -2,6 +2,7 @@
 
 mod ending;
 mod host;
+mod rewinding;
 mod shim;
 
 pub use host::Handovers;

@@ -1,0 +1,117 @@
+//! The changes to the files of a tree, as inotify(7) reports them.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io;
+use std::mem::{self, MaybeUninit};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+use crate::verdict::Change;
+
+/// An account's watches are limited, and the newest folders are those that still change.
+const MAX_FOLDERS: usize = 1024;
+/// Twice what the kernel queues by default. A writer could otherwise keep a reader busy for good.
+const MAX_EVENTS: usize = 1 << 15;
+const CHANGES: [(ReadFlags, Change); 5] = [
+    (ReadFlags::CREATE.union(ReadFlags::MOVED_TO), Change::Added),
+    (ReadFlags::MODIFY, Change::Written),
+    (ReadFlags::CLOSE_WRITE, Change::Closed),
+    (ReadFlags::ATTRIB, Change::Dated),
+    (ReadFlags::DELETE.union(ReadFlags::MOVED_FROM), Change::Removed),
+];
+
+/// Paths start at the tree's parent, which is watched too, since the tree may be made again.
+pub struct TreeWatch {
+    events: OwnedFd,
+    parent: PathBuf,
+    name: PathBuf,
+    /// By their watches, whose numbers rise.
+    folders: BTreeMap<i32, PathBuf>,
+    changes: Vec<(PathBuf, Change)>,
+}
+
+impl TreeWatch {
+    pub fn new(parent: &Path, name: &Path) -> io::Result<Self> {
+        let mut watch = Self {
+            events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
+            parent: parent.into(),
+            name: name.into(),
+            folders: BTreeMap::new(),
+            changes: Vec::new(),
+        };
+        watch.add_folder(PathBuf::new())?;
+        watch.scan();
+        Ok(watch)
+    }
+
+    /// Finds every file and folder anew.
+    pub fn scan(&mut self) {
+        self.add_tree(&self.name.clone());
+    }
+
+    /// Returns those since the last call, or `None` if the kernel had no room for them all.
+    pub fn take_changes(&mut self) -> Option<Vec<(PathBuf, Change)>> {
+        let mut is_whole = true;
+        for (watch, flags, name) in self.read_events() {
+            is_whole &= !flags.contains(ReadFlags::QUEUE_OVERFLOW);
+            let path = self.folders.get(&watch).zip(name).map(|(folder, name)| folder.join(name));
+            let path = path.filter(|it| it.starts_with(&self.name));
+            let change = CHANGES.iter().find(|it| flags.intersects(it.0)).map(|it| it.1);
+            match (path.zip(change), flags.contains(ReadFlags::ISDIR)) {
+                (Some(change), false) => self.changes.push(change),
+                (Some((path, Change::Added)), true) => self.add_tree(&path),
+                (Some((path, Change::Removed)), true) => self.remove_tree(&path),
+                _ => {}
+            }
+        }
+        Some(mem::take(&mut self.changes)).filter(|_| is_whole)
+    }
+
+    fn read_events(&self) -> Vec<(i32, ReadFlags, Option<PathBuf>)> {
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let (mut reader, mut all) = (inotify::Reader::new(&self.events, &mut buffer), Vec::new());
+        while (all.len() < MAX_EVENTS || !reader.is_buffer_empty())
+            && let Ok(event) = reader.next()
+        {
+            let name = event.file_name().map(|it| OsStr::from_bytes(it.to_bytes()).into());
+            all.push((event.wd(), event.events(), name));
+        }
+        all
+    }
+
+    /// A folder may be gone again, or closed to its owner.
+    fn add_tree(&mut self, top: &Path) {
+        let _ = self.add_folder(top.into());
+        let _ = super::walk(&self.parent.join(top), |entry| {
+            if entry.is_dir() {
+                let _ = self.add_folder(top.join(entry.path));
+            } else if self.changes.len() < MAX_EVENTS {
+                self.changes.push((top.join(entry.path), Change::Added));
+            }
+            Ok(())
+        });
+    }
+
+    fn add_folder(&mut self, path: PathBuf) -> io::Result<()> {
+        let events = CHANGES.map(|(flags, _)| WatchFlags::from_bits_retain(flags.bits()));
+        let options = WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW | WatchFlags::EXCL_UNLINK;
+        let flags = WatchFlags::from_iter(events) | options;
+        let watch = inotify::add_watch(&self.events, self.parent.join(&path), flags)?;
+        self.folders.insert(watch, path);
+        if self.folders.len() > MAX_FOLDERS {
+            let below = self.folders.extract_if(.., |_, path| !self.name.starts_with(path));
+            below.take(1).for_each(|(oldest, _)| _ = inotify::remove_watch(&self.events, oldest));
+        }
+        Ok(())
+    }
+
+    fn remove_tree(&mut self, top: &Path) {
+        for (watch, _) in self.folders.extract_if(.., |_, path| path.starts_with(top)) {
+            let _ = inotify::remove_watch(&self.events, watch);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Shows that single files of a job's output were put back while its task ran.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use std::{fs, io};
+
+use crate::folders::OUT;
+use crate::os::TreeWatch;
+use crate::verdict::{FileState, Rewinds};
+
+/// Linux's default for `fs.inotify.max_user_instances`.
+const USUAL_INSTANCES: u32 = 128;
+
+pub struct FileCheck {
+    workspace: PathBuf,
+    watch: TreeWatch,
+    rewinds: Rewinds,
+    has_gap: bool,
+}
+
+impl FileCheck {
+    /// Half of the account's inotify instances are left for its tasks and other programs.
+    pub fn new(workspace: PathBuf, slot: u16, began: SystemTime) -> io::Result<Self> {
+        let most = fs::read_to_string("/proc/sys/fs/inotify/max_user_instances");
+        let most = most.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(USUAL_INSTANCES);
+        if u32::from(slot) >= most / 2 {
+            return Err(io::Error::other("too many jobs run at once"));
+        }
+        let watch = TreeWatch::new(&workspace, OUT.as_ref())?;
+        Ok(Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false })
+    }
+
+    /// Returns a file that has gone back. `now` is by the disk's clock.
+    pub fn look(&mut self, now: SystemTime) -> Option<PathBuf> {
+        let Some(changes) = self.watch.take_changes() else {
+            self.rewinds.handle_gap();
+            self.has_gap = true;
+            return None;
+        };
+        // Only once the rush is over, since the tree may be very large.
+        if std::mem::take(&mut self.has_gap) {
+            self.watch.scan();
+            return None;
+        }
+        let state_of = |path: &Path| state_of(&self.workspace.join(path));
+        self.rewinds.handle_look(changes, since_1970(now), state_of)
+    }
+}
+
+fn state_of(path: &Path) -> Option<FileState> {
+    let found = path.symlink_metadata().ok().filter(|it| it.is_file())?;
+    Some(FileState {
+        bytes: found.len(),
+        born: found.created().ok().map(since_1970),
+        modified: since_1970(found.modified().ok()?),
+        changed: Duration::new(found.ctime().try_into().ok()?, found.ctime_nsec() as u32),
+    })
+}
+
+fn since_1970(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}

@@ -1,0 +1,246 @@
+//! Whether a file of a job's output has gone back to an earlier version, as in a restore.
+//!
+//! A restored file is a copy that is dated at a time which its name has had before, although a later
+//! version or a deletion came in between. Reads count for nothing, so a backup alone harms no job.
+//!
+//! A file that is being copied has the present time until the copy is dated. That is no version, or
+//! a task could not repeat `cp -a`.
+
+use std::collections::{BTreeSet, HashMap};
+use std::mem;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// At least this many files are remembered, of those that changed last.
+const MIN_FILES: usize = 1 << 15;
+/// Beyond this many for one file, the oldest are merged.
+const MAX_PERIODS: usize = 8;
+/// A file that is back sooner was only removed to be copied again, as `tar` does.
+const DELETED_AFTER: Duration = Duration::from_secs(1);
+const NANOSECOND: Duration = Duration::from_nanos(1);
+
+/// What happened to a file's name.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Change {
+    /// It was made, moved there, or found when its folder began to be watched.
+    Added,
+    Written,
+    Closed,
+    /// Its times, mode, owner or links were set.
+    Dated,
+    Removed,
+}
+
+/// A file's metadata. All times are the disk's, since 1970.
+#[derive(Debug, Clone, Copy)]
+pub struct FileState {
+    pub bytes: u64,
+    /// Some file systems do not say.
+    pub born: Option<Duration>,
+    pub modified: Duration,
+    pub changed: Duration,
+}
+
+#[derive(Default)]
+pub struct Rewinds {
+    /// No backup of this job has an older version.
+    began: Duration,
+    looked_at: Duration,
+    recent: HashMap<PathBuf, History>,
+    older: HashMap<PathBuf, History>,
+}
+
+#[derive(Default)]
+struct History {
+    /// The times that a backup's copy can have.
+    periods: Vec<RangeInclusive<Duration>>,
+    /// Versions from before this time have been replaced or deleted.
+    outdated_before: Duration,
+    draft: Option<Draft>,
+    last_state: Option<FileState>,
+    /// The longest state of the latest draft.
+    peak: Option<FileState>,
+    /// The latest change, and the time of the look that brought it.
+    last_change: Option<(Change, Duration)>,
+    /// Whether nothing has happened since `last_state`.
+    is_seen: bool,
+    /// Whether its bytes were written under this name.
+    is_written: bool,
+}
+
+/// Bytes that have been written and not dated.
+struct Draft {
+    written_after: Duration,
+    is_closed: bool,
+}
+
+impl FileState {
+    /// A write leaves the two times equal.
+    fn is_dated(&self) -> bool {
+        self.changed != self.modified
+    }
+}
+
+impl Rewinds {
+    pub fn new(began: Duration) -> Self {
+        Self { began, looked_at: began, ..Self::default() }
+    }
+
+    /// Takes the changes since the last look, in order, and the time just before they were read.
+    /// Returns a file that has gone back.
+    pub fn handle_look(
+        &mut self,
+        changes: Vec<(PathBuf, Change)>,
+        now: Duration,
+        state_of: impl Fn(&Path) -> Option<FileState>,
+    ) -> Option<PathBuf> {
+        if now < self.looked_at {
+            // The clock was set back.
+            *self = Self::new(now);
+        }
+        let period = mem::replace(&mut self.looked_at, now)..=now;
+        let (began, mut changed) = (self.began, BTreeSet::new());
+        for (path, change) in changes {
+            self.history(&path).handle_change(change, &period);
+            changed.insert(path);
+        }
+        changed.retain(|path| {
+            state_of(path).is_some_and(|state| self.history(path).handle_state(state, began))
+        });
+        changed.pop_first()
+    }
+
+    /// Some changes were lost, so any file may be in the middle of a copy.
+    pub fn handle_gap(&mut self) {
+        for file in self.recent.values_mut().chain(self.older.values_mut()) {
+            (file.draft, file.last_change, file.is_seen) = (None, None, false);
+        }
+    }
+
+    fn history(&mut self, path: &Path) -> &mut History {
+        if self.recent.len() >= MIN_FILES {
+            self.older = mem::take(&mut self.recent);
+        }
+        let older = || self.older.remove(path).unwrap_or_default();
+        self.recent.entry(path.into()).or_insert_with(older)
+    }
+}
+
+impl History {
+    fn handle_change(&mut self, change: Change, period: &RangeInclusive<Duration>) {
+        let ended_version = self.version_ended_by(change, *period.start());
+        self.outdated_before = self.outdated_before.max(ended_version.unwrap_or_default());
+        (self.last_change, self.is_seen) = (Some((change, *period.end())), false);
+        match change {
+            Change::Written => {
+                self.peak.take_if(|_| self.draft.as_ref().is_none_or(|it| it.is_closed));
+                self.draft = Some(Draft { written_after: *period.start(), is_closed: false });
+                self.is_written = true;
+                self.add_period(period.clone());
+            }
+            Change::Closed => self.draft.iter_mut().for_each(|it| it.is_closed = true),
+            Change::Dated => self.draft = None,
+            Change::Added | Change::Removed => {
+                (self.draft, self.peak, self.is_written) = (None, None, false)
+            }
+        }
+    }
+
+    /// The time of the version that a change replaces, unless that may be an unfinished copy.
+    fn version_ended_by(&self, change: Change, last_look: Duration) -> Option<Duration> {
+        let (last_change, at) = self.last_change?;
+        let seen = self.last_state.filter(|_| self.is_seen);
+        // A state can be ahead of the changes, unless the next look brought none.
+        let lasting = seen.filter(|_| at < last_look);
+        match (&self.draft, change) {
+            (_, Change::Closed | Change::Dated) => None,
+            _ if last_change == Change::Removed => {
+                (at + DELETED_AFTER <= last_look).then_some(last_look)
+            }
+            // A slow write sets the time long before it is reported.
+            (None, Change::Written) => lasting.filter(FileState::is_dated).map(|it| it.modified),
+            (Some(Draft { is_closed: false, .. }), Change::Written) => None,
+            // `tar` dates a file in a way that passes for a write.
+            (None, _) | (Some(Draft { is_closed: true, .. }), Change::Removed) => {
+                lasting.map(|it| it.modified)
+            }
+            (Some(draft), _) => seen.map(|it| it.modified).or(Some(draft.written_after)),
+        }
+    }
+
+    /// Returns whether it has gone back.
+    fn handle_state(&mut self, state: FileState, began: Duration) -> bool {
+        let FileState { bytes, born, modified, .. } = state;
+        let is_dated = state.is_dated();
+        self.draft.take_if(|_| is_dated);
+        self.is_seen = true;
+        if self.draft.is_some() && self.peak.is_none_or(|peak| peak.bytes <= bytes) {
+            self.peak = Some(state);
+        }
+        let Some(last) = self.last_state.replace(state) else {
+            // The file that was written just before it often has the time of its birth.
+            let first = born.map_or(modified, |born| modified.min(born + NANOSECOND));
+            self.periods = vec![first..=modified];
+            self.outdated_before = Duration::ZERO;
+            return false;
+        };
+        // One that was only renamed, and renamed back, is the original.
+        let is_copy = if born == last.born { self.is_written } else { born > Some(modified) };
+        // No copy ends shorter than it was on the way, so that was a version, closed or not.
+        let cut = self.peak.filter(|peak| (1..peak.bytes).contains(&bytes));
+        let newest = self.outdated_before.max(cut.map(|it| it.modified).unwrap_or_default());
+        // Archives keep only whole seconds.
+        let latest = match modified.subsec_nanos() {
+            0 => modified + Duration::from_secs(1) - NANOSECOND,
+            _ => modified,
+        };
+        let is_known = self.periods.iter().any(|it| *it.start() <= latest && modified <= *it.end());
+        if !is_known {
+            self.add_period(modified..=modified);
+        }
+        // Whatever it is now, a later `chmod` does not make it a rewind.
+        self.outdated_before = self.outdated_before.min(modified);
+        is_dated && is_copy && is_known && (began..newest).contains(&latest)
+    }
+
+    fn add_period(&mut self, mut period: RangeInclusive<Duration>) {
+        let merge = |a: &RangeInclusive<Duration>, b: &RangeInclusive<Duration>| {
+            *a.start().min(b.start())..=*a.end().max(b.end())
+        };
+        if let Some(last) = self.periods.pop_if(|last| last.contains(period.start())) {
+            period = merge(&last, &period);
+        } else if self.periods.len() == MAX_PERIODS {
+            let oldest = self.periods.remove(0);
+            self.periods[0] = merge(&oldest, &self.periods[0]);
+        }
+        self.periods.push(period);
+    }
+}
+
+#[test]
+fn no_order_of_changes_and_looks_rewinds_a_file_whose_time_only_rises() {
+    use Change::*;
+    const STEPS: u32 = 7;
+    let choices = [None, Some(Added), Some(Written), Some(Closed), Some(Dated), Some(Removed)];
+    for order in 0..choices.len().pow(STEPS) {
+        let (mut now, mut changes) = (Duration::ZERO, Vec::new());
+        let mut rewinds = Rewinds::new(now);
+        let mut file = FileState { bytes: 9, born: Some(now), modified: now, changed: now };
+        for step in (0..=STEPS).map(|at| choices[order / choices.len().pow(at) % choices.len()]) {
+            now += Duration::from_millis(700);
+            match step {
+                Some(Added) => file = FileState { born: Some(now), modified: now, ..file },
+                Some(Written) => file = FileState { bytes: file.bytes - 1, modified: now, ..file },
+                Some(_) => {}
+                None => {
+                    let found = rewinds.handle_look(mem::take(&mut changes), now, |_| Some(file));
+                    assert_eq!(found, None, "order {order}");
+                    continue;
+                }
+            }
+            file.changed = now;
+            changes.extend(step.map(|change| ("reads".into(), change)));
+        }
+    }
+}
