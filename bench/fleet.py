@@ -68,12 +68,13 @@ def start_relay(site: Site) -> str:
     for index, node in enumerate(nodes):
         peers = " ".join(f"--peer ws://{other}" for other in nodes if other != node)
         site.start(f"relay{index}", f"relay --listen {node} --dir relay{index} {peers}")
-    token = retry(lambda: site.run("relay token create --dir relay0 institute"))
-    return " ".join(f"--relay ws://{node}" for node in nodes) + f" --token {token}"
+    return " ".join(f"--relay ws://{node}" for node in nodes)
 
 
 def measure(site: Site, people: int, workers: int) -> None:
-    site.run(f"init {start_relay(site)}")
+    relay = start_relay(site)
+    token = retry(lambda: site.run("relay token create --dir relay0 institute"))
+    site.run(f"init {relay} --token {token}")
     site.run("fleet init core")
     names = [f"w{number:03}" for number in range(workers)]
     for name in names:

@@ -31,19 +31,15 @@ def address_of(rig, worker):
     return rig.addresses[worker]
 
 
+def succession(party, *pair):
+    signed = b"".join(key.party.address for key in pair)
+    return [SUCCESSION, party, [[[key.key_proof, key.sign("sealrun/1/succession", signed)] for key in pair]]]
+
+
 def join_and_rotate(rig, invitation, host, rotations):
     _, membership, seed = read_invitation(invitation)[:3]
     keys = [Identity(seed), *(Identity(os.urandom(32)) for _ in range(1 + rotations))]
-
-    def succession(pair):
-        signed = b"".join(key.party.address for key in pair)
-        return [
-            SUCCESSION,
-            membership[2],
-            [[[key.key_proof, key.sign("sealrun/1/succession", signed)] for key in pair]],
-        ]
-
-    offer = [membership[5], [], [succession(pair) for pair in zip(keys, keys[1:])]]
+    offer = [membership[5], [], [succession(membership[2], *pair) for pair in zip(keys, keys[1:])]]
     _, page = ask(rig, keys[-1], host, 0, [LOG, offer])
     need(page[3], "set-up: the coordinator should take the new key")
 

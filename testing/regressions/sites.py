@@ -153,10 +153,10 @@ def holders(rig):
 
 
 async def read_message(source):
-    """One WebSocket frame from a party, as it was sent and unmasked."""
+    """One WebSocket frame, as it was sent and unmasked."""
     header = await source.readexactly(2)
     longer = await source.readexactly({126: 2, 127: 8}.get(header[1] & 127, 0))
-    mask = await source.readexactly(4)
+    mask = await source.readexactly(4 if header[1] & 128 else 0)
     masked = await source.readexactly(int.from_bytes(longer, "big") if longer else header[1] & 127)
     key = (mask * (len(masked) // 4 + 1))[: len(masked)]
     return header + longer + mask + masked, (int.from_bytes(masked) ^ int.from_bytes(key)).to_bytes(
