@@ -53,10 +53,9 @@ def restart_later(rig, worker, hours):
 
 def runs_or_waits(rig, worker, user, tag):
     """Whether a task that is no reagent starts. Otherwise the worker has refused it, or says that it waits for a coordinator."""
-
-    def is_settled():
+    give_up_at = time.monotonic() + 90
+    while True:
         job = rig.job("run", worker, "spend", f"tag={tag}", "--key", tag, "--wait", "2s", user=user)
-        return rig.starts()[tag] or "coordinator" in str(job.get("waiting_for")) or job["rc"] not in (14, 15)
-
-    until(is_settled, f"an answer about {tag}", 90)
-    return rig.starts()[tag] > 0
+        if rig.starts()[tag] or "coordinator" in str(job.get("waiting")) or job["rc"] != 14:
+            return rig.starts()[tag] > 0
+        need(time.monotonic() < give_up_at, f"timed out: {job}")

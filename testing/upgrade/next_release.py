@@ -54,8 +54,9 @@ ADDITIONS = [
     # A restricting field.
     ("protocol/src/job.rs", "pub struct Request {", "#[n(30)] pub novel: Option<u8>,"),
     ("client/src/core/plan.rs", "key_status: None,", f"novel: {IS_SET}.map(|_| 1),"),
-    # A kind of fact.
+    # A kind of fact, which no worker need confirm.
     ("protocol/src/fleet/roster.rs", "pub enum Fact {", VARIANT),
+    ("protocol/src/fleet/state.rs", "|fact: &Fact| !fact.is_known()", "|| *fact == Fact::Novel(1)"),
     (
         "protocol/src/fleet/edit.rs",
         "let Terms { groups, expires_ms, ttl_ms, replace } = terms;",

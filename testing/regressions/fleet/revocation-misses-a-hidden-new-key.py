@@ -15,7 +15,11 @@ def after_a_hidden(rig, change, *command):
         change()
         rig.kill("hub")
     alice = rig.spawn("alice", "fleet", *command, "--wait", "90s")
-    until(lambda: "is left" in (rig.dir / "alice.err").read_text(), "Alice's edit", 60)
+    until(
+        lambda: alice.poll() is not None or "is left" in (rig.dir / "alice.err").read_text(),
+        "Alice's edit",
+        60,
+    )
     rig.start_worker("hub"), rig.start_worker("seq")
     if alice.wait():
         need("run the command again" in (rig.dir / "alice.err").read_text(), "Alice was not told what to do")

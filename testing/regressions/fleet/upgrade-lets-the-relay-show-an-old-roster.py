@@ -10,29 +10,17 @@ if not os.environ.get("SEALRUN_OLD_BIN"):
 NEW, OLD = BINARY, Path(os.environ["SEALRUN_OLD_BIN"])
 
 
-@contextlib.contextmanager
-def upgraded_and_hidden_afterwards(rig):
-    store = rig.dir / "relay0/mirror"
-    rig.kill("relay0")
-    shutil.copytree(store, rig.dir / "past", ignore=shutil.ignore_patterns("*.sock"))
-    rig.start_relay(0)
-    yield
-    rig.kill("relay0")
-    if TRIGGER:
-        shutil.rmtree(store), (rig.dir / "past").rename(store)
-    module.BINARY = NEW
-    rig.start_relay(0)
-
-
 def case_a_worker_that_was_off_gets_no_new_72_hours():
     module.BINARY = OLD
     with Rig() as rig:
+        volume = node_on_a_volume(rig, 0)
         fleet_with_a_hub(rig), invite(rig, "ada")
         rig.cli("run", "seq", "spend", "tag=warm", user="ada")
         rig.kill("seq"), rig.kill("hub")
         module.BINARY = NEW
-        with upgraded_and_hidden_afterwards(rig):
-            rig.start_worker("hub")
+        rig.kill("relay0"), rig.start_relay(0), rig.start_worker("hub")
+        rig.cli("tasks", "hub", user="ada")
+        with hidden_afterwards(rig, volume, TRIGGER):
             rig.cli("fleet", "status", "hub", "--wait", "60s")
             rig.cli("fleet", "coordinator", "hub")
             need(rig.job("fleet", "revoke", "ada")["binds_by"], "`fleet revoke` named no time")
@@ -46,14 +34,24 @@ def case_a_used_invitation_lets_nobody_else_in():
     with Rig() as rig:
         fleet_with_a_hub(rig)
         invitation = rig.cli("fleet", "invite", "ada").stdout.strip()
-        with upgraded_and_hidden_afterwards(rig):
-            rig.cli("fleet", "status", "--wait", "60s")
-            rig.cli("join", invitation, user="ada")
-            rig.cli("run", "seq", "spend", "tag=warm", user="ada")
-            rig.kill("seq"), rig.kill("hub")
-        rig.start_worker("hub"), rig.start_worker("seq")
+        store = rig.dir / "relay0/mirror"
+        rig.kill("relay0")
+        shutil.copytree(store, rig.dir / "past", ignore=shutil.ignore_patterns("*.sock"))
+        rig.start_relay(0)
+        rig.cli("join", invitation, user="ada")
+        until(
+            lambda: rig.cli("run", "seq", "spend", "tag=warm", user="ada", ok=False).returncode == 0,
+            "Ada's job",
+            90,
+        )
+        rig.kill("seq"), rig.kill("hub"), rig.kill("relay0")
+        if TRIGGER:
+            shutil.rmtree(store), (rig.dir / "past").rename(store)
+        module.BINARY = NEW
+        rig.start_relay(0), rig.start_worker("hub"), rig.start_worker("seq")
         rig.cli("fleet", "status", "--wait", "60s")
         rig.cli("fleet", "coordinator", "hub")
+        end_pauses(rig, "seq")
         rig.cli("join", invitation, user="eve", ok=False)
         rig.cli("run", "seq", "spend", "tag=eve", "--wait", "20s", user="eve", ok=False)
         need(not rig.starts()["eve"], "the second user of an invitation started a job")

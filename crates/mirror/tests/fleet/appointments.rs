@@ -1,7 +1,9 @@
 //! Who hosts a fleet's coordinator, and what becomes of a log that forks when it is recovered.
 
 use crate::net::{HOUR_MS, Net, User, terms};
-use sealrun_protocol::fleet::{Grant, Kind, Origin, Outcome, Refusal, Replica, Saved, Ticket};
+use sealrun_protocol::fleet::{
+    Grant, Kind, Offer, Origin, Outcome, Refusal, Replica, Saved, Ticket,
+};
 
 fn host(user: &User) -> Option<(&str, Origin)> {
     let roster = user.replica.roster();
@@ -112,6 +114,57 @@ fn a_recovery_waits_for_a_ticket_that_was_left_for_the_last_coordinator() {
     net.edit(&mut ada, |_| Ok(()));
     assert_eq!(awaited(&ada), ["pcr"]);
     assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Refused(Refusal::Doubtful));
+}
+
+#[test]
+fn a_recovery_waits_for_its_own_author_until_it_has_her_left_edits() {
+    let (mut net, [mut ada, mut bob, mut seq]) = lab(1);
+    net.switch_off();
+    enrol(&mut net, &mut ada, "pcr");
+    net.edit(&mut ada, |edit| edit.appoint_coordinator("seq", true));
+    let offer = Offer { entries: ada.replica.entries().into(), ..Offer::default() };
+    seq.replica.answer(ada.identity.address(), offer, net.now);
+    net.forget();
+    let offer = Offer { entries: seq.replica.entries().into(), ..Offer::default() };
+    bob.replica.answer(seq.identity.address(), offer, net.now);
+    net.switch_on(seq);
+    net.edit(&mut bob, |_| Ok(()));
+    assert_eq!(awaited(&bob), ["ada"]);
+    net.edit(&mut ada, |_| Ok(()));
+    assert_eq!(awaited(&ada), ["pcr"]);
+}
+
+/// Only its answers wait for its commit. If it lost the move in a crash, both would go on as the coordinator.
+#[test]
+fn a_host_shows_a_move_only_to_those_who_ask() {
+    let (mut net, [mut ada, _, seq]) = lab(1);
+    let mut hub = net.switch_off();
+    net.switch_on(seq);
+    net.edit(&mut ada, |edit| edit.appoint_coordinator("seq", false));
+    net.read(&mut hub);
+    let mut seq = net.switch_off();
+    assert_eq!([&hub, &seq].map(|it| host(it).unwrap().0), ["seq", "hub"]);
+    net.switch_on(hub);
+    net.read(&mut seq);
+    assert!(seq.replica.is_orderer());
+}
+
+#[test]
+fn a_recovery_at_the_same_host_voids_the_invitations_only_after_a_hidden_move() {
+    for has_moved in [false, true] {
+        let (mut net, [mut ada, mut bob, _]) = lab(1);
+        let ticket = net.invite(&mut ada, "cy");
+        if has_moved {
+            net.edit(&mut bob, |edit| edit.appoint_coordinator("seq", false));
+        }
+        let mut recovery = ada.replica.edit(net.now).unwrap();
+        recovery.appoint_coordinator("hub", true).unwrap();
+        ada.replica.publish(recovery, net.now);
+        net.settle(&mut [&mut ada]);
+        let outcome =
+            if has_moved { Outcome::Refused(Refusal::Doubtful) } else { Outcome::Ordered };
+        assert_eq!(net.join(&ticket).replica.outcome(), outcome);
+    }
 }
 
 #[test]

@@ -78,6 +78,10 @@ fn a_left_revocation_counts_however_late_it_comes_and_ends_no_later_identity() {
     let dee = net.join(&ticket);
     net.read(&mut ada);
     assert!(!ada.knows(&cy) && ada.knows(&dee));
+    assert_eq!(
+        (ada.replica.outcome(), ada.replica.take_dropped()),
+        (Outcome::Refused(Refusal::Stale), 1)
+    );
 }
 
 #[test]

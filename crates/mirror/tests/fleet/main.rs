@@ -10,7 +10,7 @@ use net::{HOUR_MS, Net, claim, terms};
 use sealrun_protocol::{
     Identity, Rng, codec,
     fleet::{
-        Access, Action, Bulletin, Change, Entry, Grant, Kind, Offer, Outcome, Put, Refusal,
+        Access, Action, Bulletin, Change, Entry, Fact, Grant, Kind, Offer, Outcome, Put, Refusal,
         Registers, Replica, Succession, Terms, Value,
     },
     mirror::{Ballot, MirrorCall, ToMirror},
@@ -142,6 +142,14 @@ fn a_member_who_appoints_themselves_is_refused() {
     assert_eq!(bob.replica.secret(), ada.replica.secret());
     net.forget();
     net.add_worker(&mut bob, "his");
+    let forged = net.ask(0, &bob, None).bulletin.unwrap();
+    let mut intact = Net::new(1).0;
+    assert!(
+        !intact
+            .ask(0, &ada, Some(Put::Bulletin(forged.clone())))
+            .digests
+            .contains(&forged.digest())
+    );
     net.edit(&mut bob, |edit| edit.appoint_coordinator("his", true));
     net.read(&mut worker);
     let offer = Offer { entries: bob.replica.entries().into(), ..Offer::default() };
@@ -369,6 +377,33 @@ fn a_used_invitation_does_not_put_its_user_under_another_name() {
     net.read(&mut worker);
     assert!(!worker.replica.roster().is_admin(bob.identity.address()));
     assert!(!worker.knows(&bob));
+}
+
+#[test]
+fn a_revoked_administrator_loses_office_though_another_entry_has_had_their_key() {
+    let (mut net, mut ada) = Net::new(1);
+    let bob = net.add_admin(&mut ada, "bob");
+    let id = net.invite(&mut ada, "eve").membership.party;
+    // While in office, he writes his key into her entry.
+    let mut entry = ada.replica.roster().party(id).unwrap().clone();
+    entry.keys.push(bob.identity.address());
+    net.dictate(&bob, [(id, Fact::Party(entry))].into_iter().collect());
+    net.edit(&mut ada, |edit| edit.revoke("bob"));
+    assert!(ada.knows(&bob) && !ada.replica.roster().is_admin(bob.identity.address()));
+}
+
+#[test]
+fn a_worker_confirms_no_fact_that_only_the_asker_can_read() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut worker = net.add_worker(&mut ada, "seq");
+    let novel = Fact::Unknown(minicbor::to_vec((29, "new")).unwrap());
+    net.dictate(&ada, [(7, novel)].into_iter().collect());
+    [&mut ada, &mut worker].into_iter().for_each(|user| net.read(user));
+    // A mark ends with the number of facts that its asker cannot read.
+    let mut of_a_later_release = codec::encode(&ada.replica.mark());
+    *of_a_later_release.last_mut().unwrap() -= 1;
+    assert!(worker.replica.has(&ada.replica.mark()));
+    assert!(!worker.replica.has(&codec::decode(&of_a_later_release).unwrap()));
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Three mirrors on fake disks, a coordinator, and the replicas that call them.
 
+use minicbor::bytes::ByteVec;
 use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
-    Envelope, Identity, Now, Rng, codec,
+    Envelope, Hash, Identity, Label, Now, Rng, codec,
     coordinator::{Answer, Question},
     fleet::{
-        Bulletin, Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Succession,
-        Terms, Ticket, Value,
+        Bulletin, Change, Edit, EditError, Exchange, Head, Kind, Offer, Put, Query, Registers,
+        Replica, Roster, Succession, Terms, Ticket, Value,
     },
     message::{ClientMessage, WorkerMessage},
     mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
@@ -332,6 +333,21 @@ impl Net {
             self.now.tick = admin.replica.poll_timeout().expect("the edit was refused");
             admin.replica.handle_timeout(self.now);
         }
+    }
+
+    /// Has the coordinator order any facts, as an administrator's own program could.
+    pub fn dictate(&mut self, admin: &User, facts: Roster) {
+        let signed = |label, body: Vec<u8>| {
+            let signature = admin.identity.sign(label, &Hash::of(&body).0);
+            (ByteVec::from(body), admin.identity.proof(), signature)
+        };
+        let fleet = admin.replica.membership().fleet;
+        let edit = signed(Label::Edit, codec::encode(&(fleet, Hash([1; 32]), 0, 0, 0, facts)));
+        let entry = signed(Label::Entry, codec::encode(&(fleet, Head::default(), (0, edit))));
+        let changes = vec![Change::Orphan(codec::decode(&codec::encode(&entry)).unwrap())];
+        let (host, offer) =
+            (&mut self.host.as_mut().unwrap().0, Offer { changes, ..Offer::default() });
+        assert_eq!(host.replica.answer(admin.identity.address(), offer, self.now).refusal, None);
     }
 
     /// The same, by somebody who keeps it from the coordinator.

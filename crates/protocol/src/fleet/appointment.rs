@@ -3,6 +3,7 @@
 use super::{Edit, EditError, Fact, FactId, Kind, Roster};
 use crate::{Address, coordinator::Round};
 use minicbor::{Decode, Encode};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Appointment {
@@ -96,6 +97,13 @@ impl Roster {
         self.facts().filter_map(|(_, it)| if let Fact::Awaited(id) = it { Some(*id) } else { None })
     }
 
+    /// The names of those administrators.
+    pub fn awaited_admins(&self) -> Vec<String> {
+        let awaited = self.awaited().filter_map(|id| self.party(id));
+        let names = awaited.filter(|it| it.kind == Kind::Person).map(|it| it.name.clone());
+        BTreeSet::from_iter(names).into_iter().collect()
+    }
+
     pub(super) fn awaits(&self, party: FactId) -> bool {
         self.awaited().any(|id| id == party)
     }
@@ -161,9 +169,12 @@ impl Edit {
 
     /// Says that the log has every worker that the signer knows of. Returns whether that was awaited.
     pub(super) fn answer_census(&mut self) -> bool {
+        self.stop_awaiting(&self.own_entries())
+    }
+
+    fn own_entries(&self) -> Vec<FactId> {
         let people = self.roster.parties(Kind::Person);
-        let own = people.filter(|(_, it)| it.addresses().contains(&self.signer())).map(|it| it.0);
-        self.stop_awaiting(&Vec::from_iter(own))
+        people.filter(|(_, it)| it.addresses().contains(&self.signer())).map(|it| it.0).collect()
     }
 
     fn stop_awaiting(&mut self, people: &[FactId]) -> bool {
@@ -184,5 +195,8 @@ impl Edit {
             }
         };
         self.insert(Fact::Coordinator(Appointment { rank, host, origin }));
+        if origin == Origin::Census && self.knows_more {
+            self.own_entries().into_iter().for_each(|own| _ = self.insert(Fact::Awaited(own)));
+        }
     }
 }

@@ -26,6 +26,10 @@ pub struct Edit {
     pub(super) secret: Secret,
     pub(super) signer: Arc<Identity>,
     pub(super) time_ms: u64,
+    /// It must be ordered even if it changes nothing, since only the coordinator can tell that.
+    pub(super) is_restriction: bool,
+    /// The author has orphans or left edits, which the relay can keep from a new coordinator.
+    pub(super) knows_more: bool,
     pub(super) rng: Rng,
 }
 
@@ -358,6 +362,7 @@ impl Edit {
 
     /// A ticket with no recorded issuer may be theirs. The others go as the edit is ordered.
     fn end_office(&mut self, addresses: &[Address]) {
+        self.is_restriction = true;
         if addresses.iter().any(|&address| self.roster.is_admin(address)) {
             self.roster.withdraw_tickets(self.time_ms, |issuer| issuer.is_none());
         }

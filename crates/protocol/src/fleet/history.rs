@@ -42,13 +42,16 @@ pub struct Mark {
     /// The digests of the edits that wait for the coordinator.
     #[n(1)]
     left: Vec<Hash>,
+    /// How many of the log's facts the asker cannot read. A worker that can read fewer does not obey them all.
+    #[n(2)]
+    unknown_facts: usize,
 }
 
 pub(super) struct History {
     pub membership: Membership,
     /// What the party goes by. [`Self::settle`] brings it up to date.
     pub roster: Roster,
-    /// The authors of left edits that can no longer be ordered.
+    /// The authors of left edits that can no longer be ordered, or came too late to do all that was meant.
     pub dropped: Vec<Address>,
     /// It grows whenever there may be something new to store.
     pub revision: u64,
@@ -134,13 +137,16 @@ impl History {
 
     pub fn mark(&self) -> Mark {
         let left = self.left.iter().filter_map(|change| Some(change.edit()?.digest()));
-        Mark { head: self.log.head(), left: left.collect() }
+        let unknown_facts = self.state().unknown_facts;
+        Mark { head: self.log.head(), left: left.collect(), unknown_facts }
     }
 
     pub fn has(&self, mark: &Mark) -> bool {
         let obeyed = HashSet::<_>::from_iter(self.urgent().map(|(digest, _)| digest));
         let has_edit = |it| self.state().edits.get(it) == Some(&true) || obeyed.contains(it);
-        self.log.contains(mark.head) && mark.left.iter().all(has_edit)
+        self.log.contains(mark.head)
+            && mark.left.iter().all(has_edit)
+            && self.state().unknown_facts <= mark.unknown_facts
     }
 
     /// Returns `false` at the first entry that follows none that is known, or breaks a rule.
@@ -177,8 +183,10 @@ impl History {
         let (fleet, count) = (self.membership.fleet, self.orphans.len() + self.left.len());
         self.orphans.retain(|_, entry| !changes.contains(&entry.as_orphan(fleet)));
         for change in self.left.extract_if(.., |change| changes.contains(change)) {
-            let lost =
-                change.edit().filter(|it| self.log.state().edits.get(&it.digest()) != Some(&true));
+            let state = self.log.state();
+            let lost = change
+                .edit()
+                .filter(|it| state.edits.get(&it.digest()) != Some(&true) || state.falls_short(it));
             self.dropped.extend(lost.map(|edit| edit.signer()));
         }
         self.dropped.truncate(MAX_LEFT);

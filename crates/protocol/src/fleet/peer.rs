@@ -1,6 +1,6 @@
 //! Levels a party's log with a worker's, and hands the coordinator the changes that wait for it.
 
-use super::{Change, Entry, Head, Refusal, entry::fitting, history::History};
+use super::{Change, Entry, Head, Kind, Party, Refusal, entry::fitting, history::History};
 use crate::{
     Address, Identity, Now, Rng,
     coordinator::{Answer, Call, Line, Question},
@@ -200,7 +200,11 @@ impl Talk {
     /// `None` once the worker has been sent everything.
     fn send(&mut self, from: u64, history: &History) -> Option<Offer> {
         let from = self.sent.unwrap_or(from);
-        let entries = fitting(history.log().after(from).map(|it| it.1.clone()), PAGE_BYTES);
+        // A worker's own entries leave only in its answers, since those wait for its commit.
+        let own = history.state().roster.party(history.membership.party);
+        let worker = own.filter(|it| it.kind == Kind::Worker).and_then(Party::address);
+        let entries = history.log().after(from).take_while(|it| Some(it.1.orderer()) != worker);
+        let entries = fitting(entries.map(|it| it.1.clone()), PAGE_BYTES);
         self.sent = Some(from + entries.len() as u64);
         (self.after, self.offered) = (history.log().head(), 0);
         (!entries.is_empty()).then(|| Offer { after: self.after, entries, changes: Vec::new() })

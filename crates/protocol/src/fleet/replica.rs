@@ -256,7 +256,14 @@ impl Replica {
         self.errand.is_heard || self.is_orderer()
     }
 
-    /// A time at which the coordinator had nothing that this replica lacks.
+    /// When the log's last edit was made, by its author's clock. Whatever follows was ordered later.
+    pub fn last_edit_ms(&self) -> Option<u64> {
+        let mut entries = self.entries().iter().rev();
+        let delta = entries.find_map(|it| it.open(self.membership().fleet)?.1.delta())?;
+        delta.expires_ms.checked_sub(MAX_LIFETIME_MS)
+    }
+
+    /// A time before which no coordinator had ordered a revocation that this replica lacks.
     pub fn heard(&self) -> Option<Now> {
         self.heard
     }
@@ -300,6 +307,8 @@ impl Replica {
             secret,
             signer,
             time_ms: now.wall_ms,
+            is_restriction: false,
+            knows_more: self.orphans().len() + self.left_edits() > 0,
             rng: self.rng.fork(),
         };
         edit.check_signer().is_ok().then_some(edit)
@@ -318,9 +327,9 @@ impl Replica {
 
     /// Ends once the edit is refused, or a majority of the mirrors hold a bulletin with it.
     pub fn publish(&mut self, edit: Edit, now: Now) {
-        let Edit { mut roster, before, signer, .. } = edit;
+        let Edit { mut roster, before, signer, is_restriction, .. } = edit;
         roster.retain(|id, fact| before.facts.get(id) != Some(fact));
-        let is_empty = roster == Roster::default();
+        let is_empty = roster == Roster::default() && !is_restriction;
         let own = (!is_empty).then(|| Delta { facts: roster, ..before }.sign(&self.identity));
         self.begin(own, Some(Post::Bulletin(signer)), now);
     }
@@ -337,9 +346,13 @@ impl Replica {
         let Some(own) = &self.errand.own else {
             return self.errand.refusal.map_or(Outcome::Ordered, Outcome::Refused);
         };
-        match (self.history.state().effect(own).err(), self.errand.refusal) {
+        let state = self.history.state();
+        match (state.effect(own).err(), self.errand.refusal) {
             // A first worker orders its own joining, so only the mirrors can tell it of another's.
             (_, Some(Refusal::Used)) if self.is_orderer() => Outcome::Refused(Refusal::Used),
+            (Some(Refusal::Repeated), _) if own.edit().is_some_and(|it| state.falls_short(it)) => {
+                Outcome::Refused(Refusal::Stale)
+            }
             (Some(Refusal::Repeated), _) => Outcome::Ordered,
             (_, Some(refusal)) => Outcome::Refused(refusal),
             _ if self.history.is_left(own) => Outcome::Left,
@@ -516,7 +529,11 @@ impl Replica {
         match is_member.filter(|_| host == Some(peer) && self.history.is_found()) {
             Some(false) if has_joined => self.history.leave_out(),
             Some(true) if is_level => {
-                (self.heard, self.errand.is_heard) = (Some(began), true);
+                self.errand.is_heard = true;
+                // Until then it may lack what its forerunner ordered for them.
+                if self.roster().awaited_admins().is_empty() {
+                    self.heard = Some(began);
+                }
                 self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
                 self.history.give_up(&answered);
                 self.settle();

@@ -22,8 +22,12 @@ pub(super) struct State {
     pub edits: HashMap<Hash, bool>,
     /// Each address whose entry has ended, with the version that ended it.
     pub revoked: Vec<(Address, u64)>,
-    /// The tickets that another orderer may have spent. A second machine must not pass for the first.
+    /// How many of the log's facts are a later release's.
+    pub unknown_facts: usize,
+    /// The tickets that another orderer may have spent. A second holder must not pass for the first.
     barred: HashSet<FactId>,
+    /// The workers that have been appointed, on this branch or on one whose orphans it has.
+    hosts: HashSet<FactId>,
     is_host_confirmed: bool,
     /// The entry of the worker that is to host the first coordinator.
     first_ticket: Option<FactId>,
@@ -78,6 +82,10 @@ pub(super) struct Effect {
     leads: Roster,
     /// Whoever orders it must do so before then.
     expires_ms: Option<u64>,
+    /// Whoever orders it must see that no party has this key.
+    new_key: Option<Address>,
+    /// For [`State::hosts`].
+    host: Option<FactId>,
     is_decree: bool,
     /// It shows that somebody else has ordered entries, or spent tickets before there was a log.
     bars_tickets: bool,
@@ -93,7 +101,7 @@ impl State {
         let (change, was_ordered) = match change {
             Change::Orphan(entry) => {
                 let (_, change) = entry.open(self.fleet).ok_or(Refusal::Stale)?;
-                (&{ change }, self.may_have_ordered(entry.orderer()))
+                (&{ change }, self.vouches_for_orphans(entry.orderer()))
             }
             change => (change, false),
         };
@@ -102,16 +110,16 @@ impl State {
             Change::Succession(id, it) => self.effect_of_succession(*id, it, was_ordered)?,
             Change::Orphan(_) => return Err(Refusal::Stale),
         };
-        Ok(Effect { expires_ms: effect.expires_ms.filter(|_| !was_ordered), ..effect })
+        Ok(if was_ordered { Effect { expires_ms: None, new_key: None, ..effect } } else { effect })
     }
 
     /// Those rules, and the ones that only the orderer checks.
     pub fn judge(&self, change: &Change, time_ms: u64) -> Result<Effect, Refusal> {
         let effect = self.effect(change)?;
-        match change {
-            _ if effect.expires_ms.is_some_and(|at| at <= time_ms) => Err(Refusal::Expired),
+        match effect {
+            Effect { expires_ms: Some(at), .. } if at <= time_ms => Err(Refusal::Expired),
             // Through a used ticket or an old key, one entry could otherwise reach another's key.
-            Change::Succession(_, it) if self.roster.is_taken(it.to()) => Err(Refusal::Taken),
+            Effect { new_key: Some(key), .. } if self.roster.is_taken(key) => Err(Refusal::Taken),
             _ => Ok(effect),
         }
     }
@@ -136,6 +144,23 @@ impl State {
         self.admin(key).is_some() || self.roster.name_of(Kind::Worker, key).is_some()
     }
 
+    /// Whether it is a revocation that leaves its party an identity or a key of which its author had not heard.
+    pub fn falls_short(&self, edit: &Signed) -> bool {
+        let Some(delta) = edit.read::<Delta>().filter(|it| it.sort() == Sort::Revocation) else {
+            return false;
+        };
+        let live = |kind| self.roster.parties(kind).map(|it| it.1).filter(|it| it.is_live());
+        delta.facts.facts().any(|(_, fact)| match fact {
+            Fact::Party(ended) => live(ended.kind).any(|it| it.name == ended.name),
+            Fact::Admin(ended) => live(Kind::Person).map(Party::addresses).any(|keys| {
+                keys.contains(&ended.address)
+                    && !keys.contains(&edit.signer())
+                    && keys.iter().any(|&key| self.is_admin(key))
+            }),
+            _ => false,
+        })
+    }
+
     pub fn is_first_ticket(&self, party: FactId) -> bool {
         self.first_ticket == Some(party)
     }
@@ -145,7 +170,10 @@ impl State {
     }
 
     pub fn apply(&mut self, effect: Effect) {
+        self.hosts.extend(effect.host);
         let Effect { facts, author, edit, is_barrier, leads, bars_tickets, .. } = effect;
+        let is_unknown = |fact: &Fact| !fact.is_known();
+        self.unknown_facts += facts.facts().filter(|it| is_unknown(it.1)).count();
         let (is_first, census, host) = (self.edits.is_empty(), self.rank.census(), self.host);
         let has = |test: fn(&Fact) -> bool| facts.facts().any(|(_, fact)| test(fact));
         let takes_away = has(|it| it.is_ended() || matches!(it, Fact::Removed | Fact::Freed(..)));
@@ -181,12 +209,23 @@ impl State {
                 .filter(|&id| awaited.contains(&id) || self.roster.awaits(id));
             self.barred.extend(old);
         }
+        let is_taken_over = is_first
+            || is_census && host.is_some() && self.host != host
+            || leads.appointment().is_some();
+        let unused = if is_taken_over { &self.roster } else { &leads }.unused_tickets();
+        self.barred.extend(unused.filter(|(_, it)| it.kind == Kind::Person).map(|(id, _)| id));
         let salt = !self.rank.census();
         self.roster.apply(awaited.into_iter().map(|id| (id ^ salt, Fact::Awaited(id))).collect());
     }
 
     fn is_admin(&self, key: Address) -> bool {
         self.admin(key).is_some_and(|admin| !admin.removed)
+    }
+
+    /// An orphan is not checked for its expiry or its place, so not every worker may make one.
+    fn vouches_for_orphans(&self, key: Address) -> bool {
+        let mut hosts = self.hosts.iter().filter_map(|&id| self.roster.party(id)?.address());
+        self.is_admin(key) || hosts.any(|host| host == key)
     }
 
     fn effect_of_edit(&self, edit: &Signed, was_ordered: bool) -> Result<Effect, Refusal> {
@@ -199,8 +238,9 @@ impl State {
         let delta =
             edit.read::<Delta>().filter(|it| it.fleet == self.fleet).ok_or(Refusal::Stale)?;
         let (sort, Delta { follows, census, expires_ms, mut facts, .. }) = (delta.sort(), delta);
+        let host = facts.appointment().map(|(_, it)| it.host);
         let mut effect =
-            Effect { author: Some(author), edit: Some((digest, true)), ..Effect::default() };
+            Effect { author: Some(author), edit: Some((digest, true)), host, ..Effect::default() };
         if is_first {
             let admins = Vec::from_iter(facts.admins().cloned());
             let is_admin = admin::leads_to(self.fleet, &Roster::default(), &admins, author);
@@ -277,7 +317,7 @@ impl State {
         let expires_ms = party.address().is_none().then_some(party.expires_ms);
         party.succeed(succession);
         let facts = Roster::from_iter([(id, Fact::Party(party))]);
-        Ok(Effect { facts, expires_ms, ..Effect::default() })
+        Ok(Effect { facts, expires_ms, new_key: Some(to), ..Effect::default() })
     }
 
     /// Two branches gave one ticket to two machines. The other counts as removed, so a census waits for it.

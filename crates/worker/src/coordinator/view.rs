@@ -38,8 +38,6 @@ impl View {
             Fact::Coordinator(appointment) => roster.party(appointment.host).cloned(),
             _ => None,
         };
-        let awaited = roster.awaited().filter_map(|id| roster.party(id));
-        let admins = awaited.filter(|it| it.kind == Kind::Person).map(|it| it.name.clone());
         let mut view = Self {
             namer: Namer::of(fleet, roster)?,
             appointment: id,
@@ -48,7 +46,7 @@ impl View {
             address: roster.coordinators_address(),
             last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
             doubtful: roster.awaited().collect(),
-            awaited_admins: BTreeSet::from_iter(admins).into_iter().collect(),
+            awaited_admins: roster.awaited_admins(),
             restrictions: roster.restrictions(),
             workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),
             joined: BTreeMap::new(),

@@ -15,6 +15,10 @@ pub struct Log {
 }
 
 impl Log {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn for_replica(&self, roster: Roster) -> Saved {
         let entries = self.entries.values().cloned().collect();
         Saved { roster, entries, orphans: self.orphans.clone(), left: Vec::new() }

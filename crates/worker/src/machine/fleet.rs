@@ -9,11 +9,12 @@ use crate::{
     },
     state::{
         Subject,
-        record::{Owner, Record},
+        record::{Owner, Reading, Record},
     },
 };
 use sealrun_protocol::{
     Address, JobId, Now, backoff, codec,
+    coordinator::Delay,
     fleet::{Action, Fact, FactId, Grant, Kind, Mark, Offer, Order, Page, Replica, Report, Roster},
     job::Statement,
     message::WorkerMessage,
@@ -95,7 +96,8 @@ impl Member {
     fn read_again_if_unanswered(&mut self, now: Duration) {
         let roster = self.replica.roster();
         let has_none = self.has_joined() && roster.appointment().is_none();
-        if self.replica.is_current() || roster.is_left_out() || has_none {
+        let is_answered = self.replica.is_current() && roster.awaited_admins().is_empty();
+        if is_answered || roster.is_left_out() || has_none {
             self.unanswered = 0;
         } else {
             self.next_read_at =
@@ -151,12 +153,25 @@ impl<D: Disk> Worker<D> {
         let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
         let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
         // The fleet gives no grant on a worker that has yet to join, or has been removed.
-        (is_due && !replica.is_orderer() && member.has_joined()).then(|| {
-            self.claims
-                .as_ref()
-                .and_then(|it| it.host())
-                .map_or(Wait::Unnamed, |it| Wait::Silent(it.into()))
-        })
+        let admins = (is_due && member.has_joined()).then(|| replica.roster().awaited_admins())?;
+        match self.claims.as_ref().and_then(|it| it.host()) {
+            _ if admins.is_empty() && replica.is_orderer() => None,
+            None => Some(Wait::Unnamed),
+            Some(host) if admins.is_empty() => Some(Wait::Silent(host.into())),
+            Some(host) => Some(Wait::Delayed(host.into(), Delay::Administrators(admins))),
+        }
+    }
+
+    /// Releases up to 0.4.0 kept no lease, and read the roster for as long as they ran.
+    pub(super) fn lease_earlier_rosters(&mut self, last: Reading) -> Result {
+        let wall_ms = last.time_ms.saturating_sub(last.offset_ms);
+        for (fleet, _) in Vec::from_iter(self.state.fleet.fleets()) {
+            if self.state.fleet.lease(fleet).is_none() && self.state.fleet.log(fleet).is_empty() {
+                let lease = Lease { wall_ms, ran_ms: last.ran_ms };
+                self.record(Record::Fleet(fleet::Record::Lease(fleet, lease)))?;
+            }
+        }
+        Ok(())
     }
 
     /// While this holds, calls wait.
@@ -398,8 +413,12 @@ impl<D: Disk> Worker<D> {
         let (fleet, recorded) = (membership.fleet, self.state.fleet.lease(membership.fleet));
         // A fleet with no coordinator gets one lease in which to name it.
         let is_first = recorded.is_none() && membership.predates_coordinator();
-        let own = (is_first || is_read && replica.is_orderer()).then_some(self.now);
-        let Some(asked) = own.or(replica.heard()).filter(|it| Some(it.tick) > last) else {
+        let edited_ms = is_first.then(|| replica.last_edit_ms()).flatten();
+        let first = edited_ms.map(|it| Now { wall_ms: it.min(self.now.wall_ms), ..self.now });
+        let is_own =
+            is_read && replica.is_orderer() && replica.roster().awaited_admins().is_empty();
+        let asked = is_own.then_some(self.now).or(replica.heard()).or(first);
+        let Some(asked) = asked.filter(|it| Some(it.tick) > last) else {
             return Ok(());
         };
         let lease = self.lease_from(asked);

@@ -41,10 +41,12 @@ impl<D: Disk> Worker<D> {
         parked.put_back(state);
         failure?;
         self.serving = true;
+        let last_run = self.state.clock.reading(0);
         self.state.clock.advance(self.now);
         self.catch_up_with_mirrors();
         self.recover_mailbox();
         self.track_mirrors();
+        self.lease_earlier_rosters(last_run)?;
         self.recover_settings()?;
         self.establish_owner()?;
         self.journal.confirm_own_mirrors();

@@ -1,10 +1,12 @@
 //! Exhaustive models of one reagent's key in a fleet. They share no code with the product.
 //!
 //! [`keys`] has the calls between workers and one coordinator. [`offices`] takes those as given,
-//! and has the ways in which a fleet changes its coordinator. In both, a journal is what the
+//! and has the ways in which a fleet changes its coordinator. [`edits`] has the log that
+//! says who is in the fleet, and how it forks. In each, a journal is what the
 //! journal's model shows it to be: a commit is one step, which only a worker's newest copy can take,
 //! and which outlasts lying mirrors or any one disk that is lost, restored or cloned.
 
+pub mod edits;
 pub mod keys;
 pub mod offices;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Delay, Question, Status};
-use sealrun_protocol::fleet::Kind;
+use sealrun_protocol::fleet::{Fact, Kind, Origin};
 use serde_json::json;
 
 use super::{Admin, UNCONFIRMED, args};
@@ -46,6 +46,19 @@ impl Admin<'_> {
         match self.ask_coordinator(Question::Status).await? {
             Answer::Status(status) => Some(status),
             _ => None,
+        }
+    }
+
+    /// One that has been replaced confirms its old roster to workers until it hears of that.
+    pub async fn has_one_coordinator(&self) -> bool {
+        let roster = self.fleet.roster();
+        let origins = Vec::from_iter(roster.facts().filter_map(|(_, fact)| match fact {
+            Fact::Coordinator(appointment) => Some(appointment.origin),
+            _ => None,
+        }));
+        match origins.len() > 1 && origins.contains(&Origin::Census) {
+            true => self.coordinators_status().await.is_some_and(|it| it.delay.is_none()),
+            false => roster.awaited_admins().is_empty(),
         }
     }
 
@@ -118,6 +131,9 @@ impl Admin<'_> {
             }
         }
         self.edit(|edit| edit.appoint_coordinator(worker, recover)).await?;
+        if !self.fleet.roster().awaited_admins().is_empty() {
+            self.fleet.repair().await?;
+        }
         // Those that have been removed may have keys too, or may host the last coordinator.
         let workers = self.fleet.roster().parties(Kind::Worker);
         let workers = Vec::from_iter(workers.filter_map(|(_, worker)| worker.address()));

@@ -243,7 +243,12 @@ impl Admin<'_> {
         let code = self.change(change, patience, done).await?;
         let confirmed = self.fleet.confirmed();
         if self.fleet.workers().any(|worker| !confirmed.contains(&worker.1)) {
-            let Some(time) = self.binds_by() else { return Ok(UNCONFIRMED.into()) };
+            let Some(time) = self.binds_by().await else {
+                output::note(
+                    "the relay could keep this from a worker for good; see `sealrun fleet coordinator`",
+                );
+                return Ok(UNCONFIRMED.into());
+            };
             output::note(format_args!(
                 "whatever the relay does, a worker that lacks this starts no job after {time}"
             ));
@@ -252,9 +257,11 @@ impl Admin<'_> {
     }
 
     /// When every worker will have the last change, or have stopped.
-    fn binds_by(&self) -> Option<String> {
+    async fn binds_by(&self) -> Option<String> {
         let has_coordinator = self.fleet.roster().coordinators_address().is_some();
-        (has_coordinator && self.fleet.outcome() == Outcome::Ordered)
+        (has_coordinator
+            && self.fleet.outcome() == Outcome::Ordered
+            && self.has_one_coordinator().await)
             .then(|| text::time(Now::system().wall_ms + ROSTER_LIFETIME_MS))
     }
 
@@ -328,7 +335,7 @@ impl Admin<'_> {
             output::json(&json!({
                 "roster_version": version,
                 "left": is_left,
-                "binds_by": self.binds_by(),
+                "binds_by": self.binds_by().await,
                 "unconfirmed": unconfirmed,
                 "unused_tickets": unused,
                 "withdrawn": self.withdrawn,
