@@ -17,6 +17,9 @@ pub enum Gap {
     /// This copy's too, since its disk may have gone back.
     #[n(1)]
     Own,
+    /// Its disk is known to have gone back, so it has most likely said things that it has forgotten.
+    #[n(2)]
+    Certain,
 }
 
 /// Call it before a commit has any effect.
@@ -31,11 +34,13 @@ pub(crate) fn gap(
     last: Position,
     is_vouched: bool,
     is_new: bool,
+    went_back: bool,
 ) -> Option<Gap> {
     match memo.read() {
-        _ if is_behind(memo, last) => Some(Gap::Own),
+        _ if is_behind(memo, last) => Some(Gap::Certain),
         // A worker that is new has nothing to forget.
         _ if is_vouched || is_new => None,
+        _ if went_back => Some(Gap::Certain),
         Some([noted, ..]) if noted == short(epoch) => Some(Gap::Foreign),
         _ => Some(Gap::Own),
     }

@@ -418,7 +418,14 @@ fn become_leader<D: Disk>(
         && do_awaited_remember
         && electorate.survivors.is_none()
         && is_remembered;
-    let gap = currency::gap(&log.memo, manifest.epoch, log.last(), is_vouched, log.is_new());
+    let gap = currency::gap(
+        &log.memo,
+        manifest.epoch,
+        log.last(),
+        is_vouched,
+        log.is_new(),
+        log.went_back(),
+    );
     manifest.gap = manifest.gap.max(gap);
     let mut founders = Vec::new();
     // What such a log calls queued may have run.

@@ -91,6 +91,9 @@ impl<D: Disk> Log<D> {
             true => Some(Repair::Damage { intact_through: seq }),
             false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),
         };
+        if matches!(repair, Some(Repair::Damage { .. })) {
+            marks.went_back = Some(true);
+        }
         let mut log = Self {
             reserve: Reserve::open(&mut disk, settings.reserve_bytes)?,
             disk,

@@ -256,6 +256,9 @@ pub struct Summary {
     /// The outcome did not expire: every disk that had it was lost.
     #[n(5)]
     pub lost: Option<bool>,
+    /// The job ended as [`Verdict::Unknown`]. The other fields only make it count as one that may have run.
+    #[n(6)]
+    pub unknown: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
@@ -332,7 +335,7 @@ impl Outcome {
 
     pub fn summary(&self, outcome_digest: Hash) -> Summary {
         let Self { state, started, exit_code, key_scope, .. } = *self;
-        Summary { state, started, exit_code, outcome_digest, key_scope, lost: None }
+        Summary { state, started, exit_code, outcome_digest, key_scope, lost: None, unknown: None }
     }
 }
 

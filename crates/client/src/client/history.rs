@@ -80,6 +80,10 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         ..Job::default()
     };
     let Some(ending) = row.ending else { return open };
+    if ending.summary.unknown == Some(true) {
+        let (note, ended_at) = (Some(ending.note), local(ending.time_ms));
+        return Job { state: JobState::Unknown, note, ended_at, ..open };
+    }
     Job {
         state: ending.summary.state.into(),
         started: ending.summary.started,

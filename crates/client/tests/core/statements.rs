@@ -26,7 +26,8 @@ fn states_only_move_forward_and_contradictions_are_kept() {
     let (unknown, good) = (Unknown(String::new()), ended(State::Succeeded));
     let (state, outcome_digest) = (State::Succeeded, Hash::default());
     let (started, exit_code, key_scope, lost) = Default::default();
-    let summary = Summary { state, started, exit_code, outcome_digest, key_scope, lost };
+    let summary =
+        Summary { state, started, exit_code, outcome_digest, key_scope, lost, unknown: None };
     let (other_digest, lost) = (Expired(summary), Expired(Summary { lost: Some(true), ..summary }));
     for (verdicts, state, started, contradiction) in [
         (vec![], Is::Pending, None, false),

@@ -81,6 +81,11 @@ impl<D: Disk> Log<D> {
         self.marks.behind == Some(true)
     }
 
+    /// Whether it was behind because this disk is new, damaged or old.
+    pub fn went_back(&self) -> bool {
+        self.was_behind() && self.marks.went_back == Some(true)
+    }
+
     /// The members that this disk knew before it caught up, even if that was before a restart.
     pub fn old_members(&self) -> Option<&[Address]> {
         self.marks.old_members.as_deref()
@@ -88,13 +93,16 @@ impl<D: Disk> Log<D> {
 
     /// A full disk only delays it.
     pub fn forget_behind(&mut self) -> Result<()> {
-        self.marks.behind = None;
+        (self.marks.behind, self.marks.went_back) = (None, None);
         self.save_marks().map(drop)
     }
 
     /// Comes before the copy, which leaves no other trace. False means that the disk is full.
-    fn note_behind(&mut self) -> Result<bool> {
-        if self.was_behind() && self.marks_saved {
+    fn note_behind(&mut self, term: u64) -> Result<bool> {
+        // A term is in the marks before its first entry is sent.
+        let is_old = term > self.marks.term || self.marks.held == (0, 0);
+        let is_news = is_old && self.marks.went_back.replace(true).is_none();
+        if self.was_behind() && self.marks_saved && !is_news {
             return Ok(true);
         }
         self.marks.behind = Some(true);
@@ -162,7 +170,7 @@ impl<D: Disk> Log<D> {
                 let is_first = outcome == Adopted::Rejected;
                 return Ok(if is_first { Adopted::Withheld } else { outcome });
             }
-            if !self.note_behind()? {
+            if !self.note_behind(entry.term)? {
                 return Ok(Adopted::Rejected);
             }
             if kind == Kind::Manifest {

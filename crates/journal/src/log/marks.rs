@@ -35,6 +35,9 @@ pub(crate) struct Marks {
     /// Those of the log that this disk held before that copy.
     #[n(5)]
     pub old_members: Option<Vec<Address>>,
+    /// More was missing than a power cut can take. It is forgotten with `behind`.
+    #[n(6)]
+    pub went_back: Option<bool>,
     /// It was read from a file of today's version.
     #[cbor(skip)]
     pub is_current: bool,

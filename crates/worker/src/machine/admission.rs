@@ -359,7 +359,7 @@ impl<D: Disk> Worker<D> {
         let outlasts_epoch =
             || self.left.is_cancel_by_key(job, request) && !self.may_have_forgotten(request);
         let why = match spent {
-            Some(Spent::Own(used)) if used.job == job => return used.expired.map(Verdict::Expired),
+            Some(Spent::Own(used)) if used.job == job => return used.verdict(),
             _ if request.epoch != self.journal.epoch() && !outlasts_epoch() => {
                 "the worker has lost the journal that this request was made for"
             }

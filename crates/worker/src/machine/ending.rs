@@ -13,6 +13,7 @@ use crate::{
     blobs::{BlobEvent, Purpose},
     state::record::Record,
 };
+use sealrun_journal::Gap;
 use sealrun_protocol::{
     BlobId, JobId, Now,
     job::{KeyScope, Outcome, Payload, State, Verdict},
@@ -22,6 +23,8 @@ use sealrun_storage::Disk;
 use std::mem;
 
 pub const REVOKED: &str = "its user's grant was revoked before it started";
+
+pub const MAY_HAVE_ENDED: &str = "the worker was recovered after a gap in its journal, so only a lost mirror can hold this job's outcome";
 
 const MAY_HAVE_RUN: &str = "a mirror was lost, so the worker cannot tell whether the job ran";
 const AFTER_GAP: &str = "signed after a gap: a lost mirror may hold an earlier outcome of this job";
@@ -162,7 +165,11 @@ impl<D: Disk> Worker<D> {
             false => outcome,
         };
         // A held job starts only once its owner has ruled the gap out.
-        if may_have_run || active.spans_gap && !active.is_from_last_epoch {
+        let gap = active.spans_gap.filter(|_| may_have_run || !active.is_from_last_epoch);
+        // A second outcome could contradict one that users hold, or that lost mirrors go on serving.
+        let is_unknown =
+            gap == Some(Gap::Certain) && outcome.output.is_none() && outcome.kept.is_none();
+        if may_have_run || gap.is_some() {
             outcome.note += if outcome.note.is_empty() { "" } else { "; " };
             outcome.note += AFTER_GAP;
         }
@@ -173,7 +180,13 @@ impl<D: Disk> Worker<D> {
         {
             self.space.note_result(active.task(), bytes.len() as u64, true);
         }
-        self.record_outcome(job, outcome, active.upload)?;
+        match is_unknown {
+            true => {
+                tracing::warn!(%job, "{MAY_HAVE_ENDED}");
+                self.record_end(job, Verdict::Unknown(MAY_HAVE_ENDED.into()), None, active.upload)?
+            }
+            false => self.record_outcome(job, outcome, active.upload)?,
+        }
         if active.has_files {
             self.after_commit(Step::Effect(Effect::Rescue(job)));
         }
@@ -205,7 +218,17 @@ impl<D: Disk> Worker<D> {
         }
         tracing::info!(%job, state = ?outcome.state, exit_code = outcome.exit_code, "ended");
         let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
-        let statement = self.draft(job, Verdict::Ended(outcome));
+        self.record_end(job, Verdict::Ended(outcome), blob, upload)
+    }
+
+    fn record_end(
+        &mut self,
+        job: JobId,
+        verdict: Verdict,
+        blob: Option<BlobId>,
+        upload: Option<BlobId>,
+    ) -> Result {
+        let statement = self.draft(job, verdict);
         self.record(Record::Ended(job, statement, blob))?;
         self.note_progress();
         let acknowledge = self.supervision.id().map(|_| Effect::Acknowledge(job));

@@ -2,6 +2,7 @@
 
 use super::{Result, Worker, report::timestamp};
 use crate::state::{pauses::Pause, record::Record};
+use sealrun_journal::Gap;
 use sealrun_protocol::{
     JobId,
     job::{Outcome, State},
@@ -47,11 +48,17 @@ impl<D: Disk> Worker<D> {
         self.end_where(|pause| ends(pause) && !pause.is_after_gap())
     }
 
+    /// The gravest gap that the owner has yet to look into.
+    pub(super) fn open_gap(&self) -> Option<Gap> {
+        self.state.pauses.after_gap().and_then(|pause| pause.after_gap).max(self.journal.gap())
+    }
+
     /// A key that the journal has lost would pass for a new one.
     pub(super) fn pause_if_gap(&mut self) -> Result {
-        let Some(gap) = self.journal.gap() else { return Ok(()) };
-        let earlier = self.state.pauses.after_gap().and_then(|pause| pause.after_gap);
-        let pause = Pause { after_gap: earlier.max(Some(gap)), ..self.new_pause(None, None) };
+        if self.journal.gap().is_none() {
+            return Ok(());
+        }
+        let pause = Pause { after_gap: self.open_gap(), ..self.new_pause(None, None) };
         let which =
             if pause.covers_every_key() { "jobs with a key" } else { "tasks with require_key" };
         tracing::warn!("{which} wait for {}", reason(&pause));

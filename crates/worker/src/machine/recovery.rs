@@ -9,6 +9,8 @@
 //! | exited | its true outcome, if its supervisor synced the output; or interrupted, with its exit code and its output as it is now | the same |
 //! | exited, with a blob | its true outcome; as above if the blob cannot be completed | the same |
 //!
+//! After a gap, a worker that knows that its disk went back signs an outcome only to hand over output.
+//!
 //! No row launches a job whose last record is a start. Any other task that is still running is killed.
 
 mod order;
@@ -130,7 +132,7 @@ impl<D: Disk> Worker<D> {
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
-        self.scheduler.job_mut(job).spans_gap = !same_epoch && self.may_have_lost_keys();
+        self.scheduler.job_mut(job).spans_gap = self.open_gap().filter(|_| !same_epoch);
         if let Some(outcome) = held {
             return self.end_packed(job, outcome).map(|()| None);
         }

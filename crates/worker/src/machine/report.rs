@@ -169,7 +169,7 @@ impl<D: Disk> Worker<D> {
         });
         if self.has_ended(known) {
             let Ending { summary: outcome, time_ms, ran, .. } = self.ending(job, known)?;
-            row["state"] = json!(outcome.state);
+            row["state"] = outcome.unknown.map_or(json!(outcome.state), |_| json!("unknown"));
             row["started"] = json!(outcome.started);
             row["exit_code"] = json!(outcome.exit_code);
             row["ended_at"] = json!(timestamp(time_ms));

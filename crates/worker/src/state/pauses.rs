@@ -33,7 +33,7 @@ impl Pause {
 
     /// Whether it also covers the keyed jobs of other tasks.
     pub fn covers_every_key(&self) -> bool {
-        self.after_gap == Some(Gap::Own)
+        self.after_gap >= Some(Gap::Own)
     }
 }
 

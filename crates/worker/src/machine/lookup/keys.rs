@@ -6,7 +6,7 @@
 use super::work::Work;
 use crate::{
     claimant::Usage,
-    machine::{Result, Worker, commits::Step, sessions::Caller},
+    machine::{Result, Worker, commits::Step, ending::MAY_HAVE_ENDED, sessions::Caller},
     state::{
         Phase,
         ledger::{KeyHome, KeyId, Match, NameId},
@@ -38,6 +38,16 @@ pub struct KeyUse {
     accepted_ms: Option<u64>,
 }
 
+impl KeyUse {
+    /// All that can still be said of its job, once that has been dropped.
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.expired.map(|summary| match summary.unknown {
+            Some(true) => Verdict::Unknown(MAY_HAVE_ENDED.into()),
+            _ => Verdict::Expired(summary),
+        })
+    }
+}
+
 impl<D: Disk> Worker<D> {
     /// For whom an ended job's key is spent. [`KeyScope::Worker`] promises that no other job has
     /// consumed what the key names, and that none will.
@@ -54,7 +64,7 @@ impl<D: Disk> Worker<D> {
 
     /// Until the owner has looked into a gap, any key may have run before.
     pub(in crate::machine) fn may_have_lost_keys(&self) -> bool {
-        self.state.pauses.after_gap().is_some() || self.journal.gap().is_some()
+        self.open_gap().is_some()
     }
 
     /// Whether the job's key may stand for another that has been consumed, or may yet be. A cancel
@@ -272,8 +282,8 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(in crate::machine) fn report_use(&mut self, session: SessionId, used: &KeyUse) {
-        match used.expired {
-            Some(summary) => self.declare(session, used.job, Verdict::Expired(summary)),
+        match used.verdict() {
+            Some(verdict) => self.declare(session, used.job, verdict),
             None => self.watch(session, used.job, true),
         }
     }

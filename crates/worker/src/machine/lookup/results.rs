@@ -10,7 +10,7 @@ use crate::{
 use sealrun_protocol::{
     JobId, Label, attachment, codec,
     history::Ending,
-    job::{Outcome, Statement, Verdict},
+    job::{Outcome, State, Statement, Summary, Verdict},
     signed::Signed,
 };
 use sealrun_storage::Disk;
@@ -48,6 +48,7 @@ impl<D: Disk> Worker<D> {
                 let (exit_code, key_scope) = (it.exit_code, it.key_scope);
                 Ok(Outcome { exit_code, key_scope, ..Outcome::new(it.state, it.started) })
             }
+            Verdict::Unknown(note) => Ok(Outcome { note, ..may_have_run() }),
             _ => Err(Error::MissingRecord(known.last_seq)),
         }
     }
@@ -64,6 +65,10 @@ impl<D: Disk> Worker<D> {
                 it.ran,
             ),
             Verdict::Expired(summary) => (summary, None, String::new(), None),
+            Verdict::Unknown(note) => {
+                let summary = may_have_run().summary(signed.digest());
+                (Summary { unknown: Some(true), ..summary }, None, note, None)
+            }
             _ => return Err(Error::MissingRecord(known.last_seq)),
         };
         Ok(Ending {
@@ -100,4 +105,9 @@ impl<D: Disk> Worker<D> {
             |it: Vec<u8>| attachment::open(&key, &it).ok_or(Error::MissingRecord(stored.entry));
         self.journal.result(stored.entry, index)?.map(open).transpose()
     }
+}
+
+/// What the worker itself goes by for a job that ended as unknown. It is never signed.
+fn may_have_run() -> Outcome {
+    Outcome::new(State::Interrupted, None)
 }

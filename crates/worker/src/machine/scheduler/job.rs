@@ -41,8 +41,8 @@ pub struct Active {
     pub adopted: Option<Box<Outcome>>,
     /// It was queued in the last epoch, and may have run in a gap that the owner has yet to rule out.
     pub is_from_last_epoch: bool,
-    /// It was open when an epoch began after a gap, so it may have ended once already.
-    pub spans_gap: bool,
+    /// It was open when an epoch began after this gap, so it may have ended once already.
+    pub spans_gap: Option<sealrun_journal::Gap>,
     /// Why it was cancelled while it could not be ended at once.
     pub cancelled: Option<String>,
     /// Any pause that its interruption calls for has begun.
@@ -97,7 +97,7 @@ impl Active {
             is_unpacking: false,
             adopted: None,
             is_from_last_epoch: false,
-            spans_gap: false,
+            spans_gap: None,
             cancelled: None,
             was_interrupted: false,
             waiting: None,

@@ -92,7 +92,7 @@ pub fn succeeded(verdict: Verdict) -> Result<Outcome, String> {
         }
         Verdict::Ended(outcome) => outcome.state,
         Verdict::Expired(summary) => summary.state,
-        Verdict::Refused(_, why) => return Err(why),
+        Verdict::Refused(_, why) | Verdict::Unknown(why) => return Err(why),
         _ => return Err("it was never accepted".into()),
     };
     Err(format!("it ended as {state:?}").to_lowercase())
