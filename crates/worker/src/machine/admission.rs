@@ -419,6 +419,15 @@ impl<D: Disk> Worker<D> {
                 Some(own @ (Verdict::Alias(_) | Verdict::Conflict(..))),
                 _,
             ) if !self.may_have_forgotten(request) => Decision::Declare(own),
+            // Whoever left it is not there to hear this, so it needs a record for a deposit.
+            (Some(verdict @ Verdict::Unknown(_)), _, Some(grant))
+                if caller.session == NO_SESSION
+                    && grant.live
+                    && request.task().is_some()
+                    && !self.may_have_dropped(job, request.deadline_ms) =>
+            {
+                Decision::Settle(verdict)
+            }
             (Some(verdict), ..) => Decision::Declare(verdict),
             (None, Some(_), _) if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
             // A cancel may use the room that is kept for ending jobs.

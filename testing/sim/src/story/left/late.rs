@@ -168,6 +168,29 @@ fn a_request_for_an_earlier_epoch_is_not_called_left() -> Told {
     Ok(())
 }
 
+#[test]
+fn a_request_that_was_left_in_a_lost_epoch_gets_a_signed_answer() -> Told {
+    let (mut story, _) = queue_one(0)?;
+    story.world.switch_off(WORKER);
+    let draft = Draft { leave: true, ..story.draft("quick") };
+    let job = story.world.submit(0, vec![draft])[0];
+    story.world.run_for(30 * SECOND)?;
+    assert!(story.entry_at(0, job).is_some_and(|it| it.left));
+    story.world.switch_off(Who::Client(0));
+    story.world.epoch_may_change = true;
+    (0..2).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+    story.world.run_for(10 * SECOND)?;
+    story.world.switch_on(WORKER);
+    story.world.run_for(120 * SECOND)?;
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(120 * SECOND)?;
+    let verdict = story.entry_at(0, job).and_then(|it| it.verdict());
+    assert!(matches!(verdict, Some(Verdict::Unknown(_))), "{verdict:?}");
+    assert!(!story.world.checker.has_run(job));
+    Ok(())
+}
+
 fn keyed(story: &mut Story, task: &str) -> Draft {
     Draft { key: Some("FC1".into()), ..story.draft(task) }
 }
