@@ -319,6 +319,12 @@ impl<D: Disk> Journal<D> {
         }
     }
 
+    /// By how much a quorum would let a result pass [`Self::blob_room`], if inputs held as much.
+    pub fn overdraft_room(&self) -> u64 {
+        let room = |keys: &PublicKeys| self.mirrors.peers.state(keys.address())?.overdraft_room;
+        quorum::reached(Vec::from_iter(self.mirrors().map(|it| room(it).unwrap_or(0)))).unwrap_or(0)
+    }
+
     /// Asks the mirrors for their state now, and not at the next heartbeat.
     pub fn refresh_mirrors(&mut self) {
         self.mirrors.peers.probe_all();

@@ -112,6 +112,7 @@ impl<D: Disk> Call<'_, D> {
             is_nearly_full: None,
             blob_room,
             held_bytes: None,
+            overdraft_room: None,
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),
             restored: self.restored(),

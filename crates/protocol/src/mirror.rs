@@ -176,6 +176,9 @@ pub struct MirrorState {
     /// How many bytes of the worker's it holds, which a move would take elsewhere.
     #[n(30)]
     pub held_bytes: Option<u64>,
+    /// By how much a result could pass that, if inputs held as much.
+    #[n(25)]
+    pub overdraft_room: Option<u64>,
     /// The first entry whose results it may lack, because they were withheld.
     #[n(13)]
     pub lacks_from: Option<u64>,

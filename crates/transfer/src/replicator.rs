@@ -166,7 +166,7 @@ impl Replicator {
 
     /// Starts to replicate a blob. If it is `new`, no mirror needs asking what it has.
     pub fn track(&mut self, blob: BlobId, count: u32, new: bool, now: Duration) {
-        let item = Item { blob, count, retention: Retention::Keep, readers: None };
+        let item = Item { blob, count, retention: Retention::Keep, readers: None, overdraft: None };
         self.arrivals += 1;
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
         let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });

@@ -176,6 +176,9 @@ pub struct Item {
     /// unless the order holds that list.
     #[n(3)]
     pub readers: Option<Hash>,
+    /// A result may pass its worker's quota by so many pieces, which the inputs of open jobs hold.
+    #[n(4)]
+    pub overdraft: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -202,9 +202,15 @@ impl Catalog {
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
+        self.room_with(worker, 0, now)
+    }
+
+    /// The same with an overdraft. Only the worker can tell inputs from results, so its word counts,
+    /// up to the quota again.
+    pub fn room_with(&mut self, worker: Address, overdraft: u64, now: Duration) -> u64 {
         let used = self.used_by(worker);
         let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
-        quota.saturating_sub(used).min(self.spare_bytes(now))
+        quota.saturating_add(overdraft.min(quota)).saturating_sub(used).min(self.spare_bytes(now))
     }
 
     /// Free space, less the reserve and what is promised to workers that are still sending.
@@ -246,7 +252,7 @@ impl Catalog {
             return true;
         }
         let fits = (!is_tray(&worker) || self.is_named(key, item.count))
-            && needed <= self.room(worker, now)
+            && needed <= self.room_with(worker, bytes(item.overdraft.unwrap_or(0)), now)
             && self
                 .worker_of(worker)
                 .is_some_and(|it| self.gate.admits(it, if take { needed } else { 0 }));

@@ -121,6 +121,14 @@ impl Blobs {
         catalog.room(worker, now).min(catalog.gate.room(worker))
     }
 
+    /// By how much more a result could overdraw. By nothing while the worker is at its quota.
+    pub fn overdraft_room(&self, worker: Address, now: Duration) -> u64 {
+        let room = self.room(worker, now);
+        let mut catalog = self.catalog();
+        let most = catalog.room_with(worker, u64::MAX, now).min(catalog.gate.room(worker));
+        if room == 0 { 0 } else { most.saturating_sub(room) }
+    }
+
     /// Free on the disk, and neither promised nor kept in reserve.
     pub fn spare_bytes(&self, now: Duration) -> u64 {
         self.catalog().spare_bytes(now)

@@ -122,7 +122,8 @@ impl<D: Disk> Mirror<D> {
             self.registers.note_redirect(caller);
         }
         let blob_room = self.blobs.as_ref().map(|blobs| blobs.room(caller, now.tick));
-        let state = context.state(short_of_space || is_full, blob_room);
+        let mut state = context.state(short_of_space || is_full, blob_room);
+        state.overdraft_room = self.blobs.as_ref().map(|it| it.overdraft_room(caller, now.tick));
         if matches!(answer, Answer::Appended(end) if end.term == state.ballot.term) {
             self.trust.note_writer(caller);
             self.absence.settle(caller);

@@ -65,7 +65,13 @@ impl Plan {
                     let newest = lists.max_by_key(|list| list.first().map(date_of));
                     plan.blobs.push(Want {
                         owner,
-                        item: Item { blob, count, retention: Retention::Keep, readers: None },
+                        item: Item {
+                            blob,
+                            count,
+                            retention: Retention::Keep,
+                            readers: None,
+                            overdraft: None,
+                        },
                         pieces: pieces(0..count),
                         sources,
                         readers: newest.and_then(|list| Readers::new(list)),

@@ -8,6 +8,13 @@ use sealrun_protocol::{BlobId, quorum};
 use std::time::Duration;
 
 impl Replicator {
+    /// Lets results pass the quota by the pieces of inputs, whose jobs may be waiting for them.
+    pub fn overdraw(&mut self, results: &[BlobId], pieces: u32) {
+        for blob in results {
+            self.blobs.entry(*blob).and_modify(|it| it.item.overdraft = Some(pieces));
+        }
+    }
+
     /// Withdraws copies of the other `results` if that lets a quorum take the smallest. They are sent
     /// again once it has. No outcome may name any of them yet.
     pub fn make_room_among(&mut self, results: &[BlobId], now: Duration) {

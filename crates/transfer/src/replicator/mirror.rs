@@ -148,7 +148,13 @@ impl Mirror {
         let (mut items, mut lists, mut room) = (Vec::new(), BTreeMap::new(), MAX_READERS);
         for &blob in flying.iter().chain(self.questions.difference(&flying)).take(MAX_ORDER_ITEMS) {
             let Some(tracked) = wanted(blob).filter(|_| !self.retired) else {
-                items.push(Item { blob, count: 0, retention: Retention::Drop, readers: None });
+                items.push(Item {
+                    blob,
+                    count: 0,
+                    retention: Retention::Drop,
+                    readers: None,
+                    overdraft: None,
+                });
                 continue;
             };
             items.push(tracked.item);

@@ -90,7 +90,16 @@ impl<D: Disk> Worker<D> {
         } else {
             // The task's queued jobs cannot start before this one, so it may use their room.
             let is_queued = |it: &Active| matches!(it.stage(), Stage::Queued) && it.task() == name;
-            let lent = self.space.promised_to(|job| self.scheduler.get(job).is_some_and(is_queued));
+            let mut lent =
+                self.space.promised_to(|job| self.scheduler.get(job).is_some_and(is_queued));
+            // Only running the queue frees what its inputs hold, so one result may overdraw by that.
+            if least.room.mirrors > self.journal.blob_room()
+                && self.space.promised().mirrors == 0
+                && !self.space.are_mirrors_full()
+            {
+                let held = self.scheduler.jobs().map(|(_, it)| blob_len(it.inputs.as_deref()));
+                lent.mirrors = self.journal.overdraft_room().min(held.sum());
+            }
             let measured = left.take().filter(|_| lent == Room::default());
             let mut room = measured.unwrap_or_else(|| self.room_left_with(lent));
             if !(room + (self.space.promised() - lent)).holds(ample.room + inputs) {

@@ -103,6 +103,8 @@ struct Entry {
     upload: bool,
     /// A client supplied it.
     is_input: bool,
+    /// It is a job's input, even if an earlier run of the worker took the upload.
+    feeds_job: bool,
     /// It is an upload that has been stopped.
     parked: bool,
     /// Jobs that await `Kept` or `Lost`.
@@ -326,6 +328,7 @@ impl Manager {
             Some(id) => self.update(id, |entry| {
                 entry.waiting.retain(|&other| other != purpose);
                 entry.waiting.push(purpose);
+                entry.feeds_job |= matches!(purpose, Purpose::Inputs(_));
             }),
             None => self.emit(BlobEvent::Lost(purpose)),
         }
@@ -362,6 +365,7 @@ impl Manager {
             local: packing.then(Pieces::new),
             upload: false,
             is_input: false,
+            feeds_job: false,
             parked: false,
             waiting: Vec::new(),
             unpacks: Vec::new(),

@@ -135,6 +135,14 @@ impl Manager {
             self.entries[id].waiting.iter().all(|purpose| matches!(purpose, Purpose::Result(_)))
         };
         let results = Vec::from_iter(self.refused.iter().copied().filter(is_result));
+        if !results.is_empty() {
+            let inputs = self
+                .entries
+                .values()
+                .filter(|it| it.feeds_job && !it.parked && it.waiting.is_empty());
+            self.replicator
+                .overdraw(&results, inputs.map(|it| it.count).fold(0, u32::saturating_add));
+        }
         self.replicator.make_room_among(&results, now);
         // The others' answers show that a holder is silent, and not the line.
         let troubled = self.entries.iter().filter(|(id, entry)| {
