@@ -347,7 +347,7 @@ impl<D: Disk> Journal<D> {
         let next = (self.writing_term()?, self.last_seq() + 1);
         let last_deletion = self.rules().map(|old| old.last_deletion);
         let last_deletion = last_deletion.filter(|&(_, seq)| seq > deleted).unwrap_or(next);
-        self.amend(|manifest| manifest.rules = Some(Rules { last_deletion, ..rules }.fitted()))?;
+        self.amend(|manifest| manifest.rules = Some(Rules { last_deletion, ..rules }))?;
         Ok((self.last_seq() == next.1).then_some(next.1))
     }
 

@@ -9,6 +9,10 @@
 //!                          <-  Word, with any newer policy as its data
 //! ```
 
+mod pages;
+
+pub use pages::{Page, PageRef};
+
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
     compat::{self, Verbatim},
@@ -17,9 +21,6 @@ use crate::{
 };
 use minicbor::{Decode, Decoder, Encode, bytes::ByteArray, decode};
 use std::collections::BTreeMap;
-
-/// An entry holds the rules twice, beside the members' keys.
-const MAX_RULES_BYTES: usize = 88 << 10;
 
 /// The term and the sequence number of an entry. A later one replaces an earlier.
 pub type Version = (u64, u64);
@@ -68,6 +69,9 @@ pub struct Rules {
     /// Likewise for a grant.
     #[n(6)]
     pub regrants: Option<Regrants>,
+    /// If there are any, they hold all that concerns single readers.
+    #[n(7)]
+    pub pages: Option<Vec<PageRef>>,
 }
 
 /// When the grants of some readers expire. The worker may be off then, so the mirrors must know.
@@ -257,21 +261,6 @@ impl Rules {
         let present = self.regrants.as_ref().and_then(|it| it.0.get(&prefix(&user.0)));
         present.is_some_and(|present| *present != grant)
     }
-
-    /// Leaves out the readers for whom an entry has no room. Only the worker itself serves those.
-    pub fn fitted(mut self) -> Self {
-        let mut excess = codec::encoded_len(&self).saturating_sub(MAX_RULES_BYTES);
-        while excess > 0
-            && let Some((reader, audiences)) = self.readers.0.pop_last()
-        {
-            let end = self.ends.as_mut().and_then(|ends| ends.readers.remove(&reader));
-            let end_bytes = end.map_or(0, |end| reader.len() + codec::encoded_len(&end));
-            excess = excess.saturating_sub(reader.len() + 8 * audiences.len() + end_bytes);
-            let grant = self.regrants.as_mut().and_then(|it| it.0.remove(&reader));
-            excess = excess.saturating_sub(grant.map_or(0, |it| reader.len() + it.0.len()));
-        }
-        self
-    }
 }
 
 impl Ends {
@@ -407,15 +396,5 @@ mod tests {
         let covered = [name, group, ada, other, bob].map(|it| clearance.covers(&[other, it]));
         assert_eq!(covered, [true, true, true, false, false]);
         assert_eq!(readers.clearance(bob), None);
-    }
-
-    #[test]
-    fn rules_fit_in_an_entry_with_every_backup_that_a_fleet_can_have() {
-        let mut rng = Rng::seeded(1);
-        let backup = Backup { holder: Address([1; 32]), fleet: None, envelope: vec![0; 1260] };
-        let mut rules = Rules { backups: vec![backup; 65], ..Rules::default() };
-        (0..9000).for_each(|_| rules.readers.insert(Address(rng.bytes()), Address(rng.bytes())));
-        let fitted = rules.fitted();
-        assert!(codec::encoded_len(&fitted) <= MAX_RULES_BYTES && fitted.backups.len() == 65);
     }
 }

@@ -18,6 +18,7 @@ use sealrun_protocol::{
     session::DataDigest,
 };
 use sealrun_storage::Disk;
+use std::borrow::Cow;
 
 /// One reader's download of one blob, however many pulls it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -155,7 +156,8 @@ impl<D: Disk> Mirror<D> {
         match read {
             // A deposit speaks only of what was committed before it, so no sync is awaited.
             Read::Search(search, from) => {
-                let is_allowed = self.clearance(rules, search.reader.address(), now)?.is_some();
+                let is_allowed =
+                    self.clearance(search.worker, rules, search.reader.address(), now)?.is_some();
                 let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
@@ -193,7 +195,7 @@ impl<D: Disk> Mirror<D> {
         };
         let clearance = match newest.names(download.reader) {
             true => Some(Clearance::of_member(download.reader)),
-            false => self.clearance(Some(&newest.rules), download.reader, now)?,
+            false => self.clearance(download.worker, Some(&newest.rules), download.reader, now)?,
         };
         Ok(clearance.zip(log_start).map(|(it, seq)| it.with_log_start(seq)))
     }
@@ -205,14 +207,29 @@ impl<D: Disk> Mirror<D> {
         (!is_deleted).then(|| log.first_seq())
     }
 
+    /// With the reader's page, if there are pages. A log that lags may lack it, and then admits nobody.
+    pub(super) fn rules_for<'a>(
+        &mut self,
+        worker: Address,
+        rules: &'a Rules,
+        reader: Address,
+    ) -> Result<Cow<'a, Rules>, Error> {
+        let Some(page) = rules.page_of(reader) else { return Ok(Cow::Borrowed(rules)) };
+        let slip = mailbox::filed_under(&mut self.store, worker, &page.tag())?;
+        let bytes = slip.and_then(|it| Some(it.1?.letter)).unwrap_or_default();
+        Ok(Cow::Owned(rules.for_reader(reader, &bytes)))
+    }
+
     /// `None` for an identity that may read nothing now.
     fn clearance(
         &mut self,
+        worker: Address,
         rules: Option<&Rules>,
         reader: Address,
         now: Now,
     ) -> Result<Option<Clearance>, Error> {
         let Some(rules) = rules else { return Ok(None) };
+        let rules = self.rules_for(worker, rules, reader)?;
         if let Some(ends) = &rules.ends
             && let Some(end) = ends.of(reader).filter(|end| end.time_ms <= now.wall_ms)
             && !registers::has_renewed(&mut self.store, ends, end.tags, now.wall_ms)?

@@ -130,17 +130,14 @@ impl<D: Disk> Mirror<D> {
         now: Now,
     ) -> Result<Answer, Error> {
         let worker = item.cover.worker;
+        let own = self.rules_for(worker, &policy.rules, item.user.address())?;
         if !policy.names(self.identity.address()) {
             return Ok(Answer::Elsewhere);
-        } else if policy.rules.readers.clearance(item.user.address()).is_none() {
+        } else if own.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);
         } else if item.cover.epoch.zip(policy.rules.epoch).is_some_and(|(its, own)| its != own) {
             return Ok(Answer::OtherEpoch);
-        } else if item
-            .cover
-            .grant
-            .is_some_and(|it| policy.rules.has_replaced(item.user.address(), it))
-        {
+        } else if item.cover.grant.is_some_and(|it| own.has_replaced(item.user.address(), it)) {
             return Ok(Answer::OtherGrant);
         } else if self.left.has(worker, item.id()) {
             return Ok(Answer::Kept);

@@ -180,6 +180,10 @@ impl<D: Disk> Worker<D> {
     }
 
     fn trim(&mut self, upto: u64) -> Result {
+        if self.carries_pages(upto) {
+            self.compaction.due_trim = Some((upto, Duration::ZERO));
+            return Ok(());
+        }
         self.reserve(0)?;
         self.append_batch()?;
         self.journal.trim(upto)?;

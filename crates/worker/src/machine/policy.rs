@@ -8,7 +8,7 @@ use crate::{blobs::Call, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
-    policy::{Backup, Ends, Readers, Regrants, Rules, dated},
+    policy::{Backup, Ends, Page, PageRef, Readers, Regrants, Rules, dated},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -28,6 +28,8 @@ pub struct Policy {
     written: u64,
     /// The records up to this entry are confirmed.
     confirmed: u64,
+    /// Earlier entries are about to be trimmed, with any pages of readers in them.
+    pages_from: u64,
     /// Answers that wait for the next policy.
     held: Vec<Step>,
     readers: Arc<Readers>,
@@ -150,14 +152,13 @@ impl<D: Disk> Worker<D> {
         if !mem::take(&mut self.policy.is_unwritten) {
             return Ok(());
         }
-        self.append_batch()?;
         let Policy { readers, holders, envelopes, recoveries, .. } = &self.policy;
         let backups = envelopes.iter().map(|(&holder, envelope)| Backup {
             holder,
             fleet: holders[&holder],
             envelope: envelope.clone(),
         });
-        let rules = Rules {
+        let mut rules = Rules {
             readers: Readers::clone(readers),
             backups: backups.collect(),
             recoveries: recoveries.clone(),
@@ -166,6 +167,11 @@ impl<D: Disk> Worker<D> {
             regrants: Some(self.regrants()).filter(|it| *it != Regrants::default()),
             ..Rules::default()
         };
+        for page in rules.take_pages() {
+            let filed = self.file_page(page)?;
+            rules.pages.get_or_insert_default().push(filed);
+        }
+        self.append_batch()?;
         if let Some(seq) = self.journal.set_rules(rules, self.state.last_deletion)? {
             self.policy.written = seq;
             // Steps wait for a batch, so there must be one after the policy.
@@ -173,6 +179,24 @@ impl<D: Disk> Worker<D> {
         }
         mem::take(&mut self.policy.held).into_iter().for_each(|step| self.after_commit(step));
         Ok(())
+    }
+
+    /// Whether a trim must wait for the next policy, which files the pages again that it would take.
+    pub(super) fn carries_pages(&mut self, upto: u64) -> bool {
+        let is_due = pages_of(self.journal.rules()).any(|page| page.since < upto);
+        self.policy.is_unwritten |= is_due;
+        self.policy.pages_from = upto;
+        is_due
+    }
+
+    fn file_page(&mut self, page: Page) -> Result<PageRef> {
+        let hash = page.hash();
+        let stays = |it: &PageRef| it.hash == hash && it.since >= self.policy.pages_from;
+        if let Some(filed) = pages_of(self.journal.rules()).find(stays) {
+            return Ok(filed);
+        }
+        self.leave_slip(page.slip(), 0)?;
+        Ok(PageRef { hash, since: self.journal.last_seq() + 1 })
     }
 
     fn readers(&self) -> Readers {
@@ -221,4 +245,8 @@ impl<D: Disk> Worker<D> {
             (self.identity.derive("sealrun/1/audience"), sealrun_protocol::codec::encode(reader));
         Address(Hash::labelled("sealrun/1/audience", &[&secret.0, &name]).0)
     }
+}
+
+fn pages_of(rules: Option<&Rules>) -> impl Iterator<Item = PageRef> {
+    rules.and_then(|it| it.pages.as_ref()).into_iter().flatten().copied()
 }
