@@ -101,7 +101,7 @@ impl<D: Disk> Worker<D> {
         let mut next_start =
             self.scheduler.unstarted_tasks().map(for_result).fold(Room::default(), Room::max);
         let mut is_alone = true;
-        for (id, job) in self.scheduler.jobs().filter(|(_, it)| it.upload.is_some()) {
+        for (id, job) in self.scheduler.jobs_with_uploads() {
             let promised = self.space.promise_to(&id).room;
             left = left - (behind_inputs(for_result(job.task()), unpacked(job).disk) - promised);
             // The mirrors say what is left with each commit, and their last word may predate it.

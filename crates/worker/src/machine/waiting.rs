@@ -97,7 +97,10 @@ impl<D: Disk> Worker<D> {
                 && self.space.promised().mirrors == 0
                 && !self.space.are_mirrors_full()
             {
-                let held = self.scheduler.jobs().map(|(_, it)| blob_len(it.inputs.as_deref()));
+                let held = self
+                    .scheduler
+                    .jobs_with_uploads()
+                    .map(|(_, it)| blob_len(it.inputs.as_deref()));
                 lent.mirrors = self.journal.overdraft_room().min(held.sum());
             }
             let measured = left.take().filter(|_| lent == Room::default());

@@ -13,7 +13,7 @@ pub use permit::{PendingStart, StartPermit, Unspent};
 
 use sealrun_protocol::{JobId, message::Progress};
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     mem,
     ops::Index,
     time::Duration,
@@ -24,6 +24,8 @@ pub struct Scheduler {
     /// How many jobs may run at once.
     slots: usize,
     jobs: BTreeMap<JobId, Active>,
+    /// Those that came with uploaded inputs.
+    with_uploads: BTreeSet<JobId>,
     /// Orders jobs.
     accepted: u64,
     queue: queue::Queue,
@@ -81,6 +83,11 @@ impl Scheduler {
 
     pub fn jobs(&self) -> impl Iterator<Item = (JobId, &Active)> {
         self.jobs.iter().map(|(&job, active)| (job, active))
+    }
+
+    pub fn jobs_with_uploads(&self) -> impl Iterator<Item = (JobId, &Active)> {
+        let jobs = self.with_uploads.iter().map(|job| (*job, &self.jobs[job]));
+        jobs.filter(|(_, active)| active.upload.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -156,6 +163,7 @@ impl Scheduler {
         self.accepted += 1;
         active.place.order = self.accepted;
         self.queue.push(job, &active.place);
+        self.with_uploads.extend(active.upload.map(|_| job));
         self.jobs.insert(job, active);
     }
 
@@ -185,6 +193,7 @@ impl Scheduler {
 
     pub fn remove(&mut self, job: JobId) -> Active {
         self.leave_stage(job);
+        self.with_uploads.remove(&job);
         self.jobs.remove(&job).expect("it had a stage")
     }
 
