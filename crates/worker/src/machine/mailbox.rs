@@ -5,9 +5,13 @@
 //! journal entry, so it is copied, counted and trimmed with the log, and it points to an outcome that
 //! is an attachment rather than repeat it.
 
-use super::{Mode, Result, Worker, commits::entry, sessions::Caller};
+use super::{
+    Mode, Result, Worker,
+    commits::{Step, entry},
+    sessions::Caller,
+};
 use crate::state::{
-    Phase, State,
+    Phase, State, UNWRITTEN,
     filings::{Filing, Note},
     record::{Accepted, Claim, Record, Stored},
 };
@@ -60,6 +64,8 @@ pub struct Mailbox {
     is_catching_up: bool,
     /// Jobs whose deposits may have become wrong.
     doubted: Vec<JobId>,
+    /// Likewise, those filed for these readers.
+    doubted_readers: BTreeSet<Address>,
     doubts_all: bool,
     /// The last entry whose outcomes have been noted.
     noted: u64,
@@ -78,6 +84,10 @@ struct Waiting {
 impl Mailbox {
     pub fn note_rush(&mut self, now: Duration) {
         self.quiet_until = now + RUSH_DELAY;
+    }
+
+    pub fn note_owed(&mut self, job: JobId) {
+        self.overdue.push_back(job);
     }
 
     pub fn note_dropped(&mut self, job: &JobId) {
@@ -177,7 +187,11 @@ impl<D: Disk> Worker<D> {
     /// Looks at each new record for what it does to deposits.
     pub(super) fn doubt_deposits(&mut self, record: &Record) -> Result {
         match record {
-            Record::Grant(_) | Record::ForgetKeys(..) => self.mailbox.doubts_all = true,
+            Record::Grant(grant) => {
+                let holder = self.state.grant_named(&grant.name).map(|it| it.address);
+                self.mailbox.doubted_readers.extend(holder.into_iter().chain([grant.address]));
+            }
+            Record::ForgetKeys(..) => self.mailbox.doubts_all = true,
             _ if self.state.filings.jobs.is_empty() => {}
             Record::Claim(job, Claim::GivenUp) => self.mailbox.doubted.push(*job),
             // Another spelling may no longer lead to an earlier job.
@@ -279,8 +293,13 @@ impl<D: Disk> Worker<D> {
 
     fn withdraw_wrong_deposits(&mut self) -> Result {
         let mut doubted = mem::take(&mut self.mailbox.doubted);
-        if mem::take(&mut self.mailbox.doubts_all) {
-            doubted.extend(self.state.filings.jobs.keys());
+        let (all, readers) =
+            (mem::take(&mut self.mailbox.doubts_all), mem::take(&mut self.mailbox.doubted_readers));
+        if all || !readers.is_empty() {
+            let is_doubted = |it: &Filing| all || readers.contains(&it.reader);
+            let filings = self.state.filings.jobs.iter();
+            doubted
+                .extend(filings.filter(|it| it.1.as_ref().is_some_and(is_doubted)).map(|it| it.0));
             self.wake_keyless();
         }
         for job in doubted {
@@ -382,7 +401,10 @@ impl<D: Disk> Worker<D> {
                 && state.filings.of(&job).is_none()
                 && state.mailbox_key_for(&job).is_some()
         };
-        if is_owed(&self.state) && self.may_deposit() {
+        if is_owed(&self.state) && self.state.jobs[&job].last_seq == UNWRITTEN {
+            // The worker may be stopped before it looks at the request again.
+            self.after_commit(Step::Deposit(job));
+        } else if is_owed(&self.state) && self.may_deposit() {
             self.deposit(job, false, &mut Default::default())?;
         }
         Ok(is_owed(&self.state))

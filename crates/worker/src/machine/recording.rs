@@ -131,6 +131,7 @@ impl<D: Disk> Worker<D> {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
+            Step::Deposit(job) => self.mailbox.note_owed(job),
             Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Claims(due) if let Some(claims) = &mut self.claims => {
                 claims.handle_committed(due, self.now.tick)

@@ -71,6 +71,7 @@ pub enum Step {
     Erase(JobId, Option<(u64, u16)>),
     /// All the wishes of this left item are answered.
     DropLeft(sealrun_protocol::Hash),
+    Deposit(JobId),
     Claims(super::claims::Due),
 }
 
