@@ -1,15 +1,19 @@
-# A left job does not run after two of three disks are lost
+# A left job vanishes after two of three disks are lost
 
-**Open, and shown to have no safe fix.** **Found by** the models that fixed left jobs.
+**Found by** the models that fixed left jobs.
 
-**How it shows.** A job is left for a worker that is off. Two nodes lose their disks, and the third still has the request. The
-worker begins a new epoch, in which the request gets `unknown` and never runs.
+**How it showed.** A job is left for a worker that is off. Two nodes lose their disks, and the third still has the request. The
+worker began a new epoch, and dropped the request. Once it was off again, `status` went on calling the job left.
 
-**Why.** In another world a copy of the worker, or this one before its disk was restored, ran the request on just the two lost
-mirrors. The worker and the third mirror hold the same bytes in both. To run it in the first is to run it twice in the second,
-whereas its user is now told, and can send it again.
+**Why it cannot start.** In another world a copy of the worker, or this one before its disk was restored, ran the request on just the two lost
+mirrors. The worker and the third mirror hold the same bytes in both. To run it in the first is to run it twice in the second.
+The request survives, but the proof that it has not run does not. Only a change of members between the two losses can keep that.
 
-Copies between mirrors do not help: the request survives, and what is lost is the proof that it has not run. Only a change of members between the
-two losses could keep that.
+**Fix.** The worker records its `unknown`, and deposits that on the mirrors, as it does a refusal. So the user gets a signed answer
+whether or not the worker is on. A refusal's deposit waited for a timer, which even `stop --wait` did not await. It now follows the commit.
 
-**Test.** `testing/regressions/connectors/left-job-is-lost-with-two-disks.py` is expected to fail.
+To accept the job and hold it for `resume` was rejected. The worker may already have told a sent copy of it that it will not start,
+and that answer needs no record.
+
+**Tests.** `a_request_that_was_left_in_a_lost_epoch_gets_a_signed_answer` in the simulator, and
+`testing/regressions/connectors/left-job-gets-no-answer-after-two-disks.py`.

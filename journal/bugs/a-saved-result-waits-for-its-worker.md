@@ -18,5 +18,7 @@ member does. Their own logs no longer grow, so a member's word also says whether
 `testing/regressions/results/result-on-former-members-waits-for-its-worker.py`, and
 `former_members_serve_a_result_until_it_is_deleted` in the simulator.
 
-**Open, for readers beyond the policy's room.** `worker allow` could refuse a user who does not fit, or the policy could span
-entries. `testing/regressions/results/user-beyond-the-policys-room-waits-for-the-worker.py` is expected to fail.
+**Fixed, for readers beyond the policy's room.** Over 8 KiB of readers go into pages, which are slips of their own, and the policy names their hashes.
+A reader's address chooses the page, so a grant rewrites one page, where every manifest used to repeat up to 88 KiB twice. The policy also names each
+page's entry. So a restart rewrites none, and a trim waits for a policy that has filed its pages again. The tests are
+`readers_in_pages_outlast_a_trim_and_obey_a_revocation` and `testing/regressions/results/user-beyond-the-policys-room-waits-for-the-worker.py`.

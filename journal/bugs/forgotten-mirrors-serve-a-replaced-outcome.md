@@ -19,4 +19,4 @@ also needs the word of every member, or of one that has stayed.
 
 **Tests.** `testing/regressions/promises/*-serve-a-replaced-outcome.py`, and the simulator's `scripted/forgotten.rs`.
 
-**Still open.** Nodes that run on behind a cut see exactly what they see when C is down, so no such rule helps them.
+**Nodes behind a cut** see exactly what they see when C is down, so no such rule helps them. [The worker now signs no second outcome](../outcomes-after-a-gap.md).

@@ -8,11 +8,13 @@ for it.
 
 **Cause.** A job with `require_key` does not start while the mirrors are full, and only its end frees its inputs.
 
-**Open, and shown to have no fix.** The result and the accepted inputs together exceed the quota, so something that was promised must give. Dropping
-the inputs from the mirrors leaves confirmed data on one disk. Starting the next reagent spends it with no room for its
-result. Passing the quota breaks the host's limit. Waiting loses nothing, and `status` says why. A `reserve` on the task
-prevents it, since uploads then leave that much.
+**Fix.** The result and the accepted inputs together exceed the quota, so something must give. Dropping the inputs leaves confirmed data on
+one disk, and starting the next reagent spends it with no room for its result. So the quota gives: a result may pass `--result-quota` by what
+accepted inputs hold. Only the worker can tell inputs from results, so the mirror takes its word, up to twice the quota. Uploads never overdraw.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+That alone would have ended one job. The next would have waited for room that the same inputs hold, so a start counts the overdraft too,
+as far as the mirrors say that their disks allow.
 
-- `promises/queued-reagents-inputs-leave-no-room-for-a-result.py`
+**Limits.** A full disk and an institute's `--storage` still make a result wait. Mirrors that copy to each other unasked do not overdraw.
+
+**Test.** `testing/regressions/promises/queued-reagents-inputs-leave-no-room-for-a-result.py`.

@@ -17,6 +17,7 @@ def succeed_without(rig, third):
     time.sleep(8)
     rig.kill("w")
     remove_the_workers_folders(rig)
+    return ended
 
 
 def recover(rig, flags=(), dead=(), out_of_reach=()):
@@ -33,21 +34,24 @@ def recover(rig, flags=(), dead=(), out_of_reach=()):
         config.write_text(config.read_text().replace(f'"{url}", ', ""))
     start(rig)
     job = rig.job("wait", "w/FC1", "--wait", "40s", user="laptop")
-    expect_set_up(
-        job.get("state") == ("interrupted" if TRIGGER else "succeeded"), f"it was recovered as {job}"
-    )
+    need(job.get("state") == ("unknown" if TRIGGER else "succeeded"), f"it was recovered as {job}")
+    listed = rig.cli("jobs", "--worker", "w", "--json", user="laptop").stdout
+    need("interrupted" not in listed, f"the worker lists {listed}")
     time.sleep(12)
     stop(rig)
     return job
 
 
-def need_no_other_outcome(rig, first):
+def need_no_other_outcome(rig, ended, recovered):
+    """`ended` is the job as its user saw it before the losses."""
     time.sleep(5)
-    second = rig.job("wait", "w/FC1", "--wait", "20s", user="third")
-    allowed = (first["outcome_digest"], None) if TRIGGER else (first["outcome_digest"],)
-    need(
-        second.get("outcome_digest") in allowed,
-        f"the job is {first['state']} on one machine, and {second.get('state')} on another",
-    )
-    need(("after a gap" in (first["note"] or "")) == TRIGGER, f"the outcome's note is {first['note']!r}")
-    return f"{first['state']}, then {second.get('state') or second['error']['code']}"
+    last = rig.job("wait", "w/FC1", "--wait", "20s", user="third")
+    allowed = (ended["outcome_digest"], None) if TRIGGER else (ended["outcome_digest"],)
+    for job in recovered, last:
+        need(
+            job.get("outcome_digest") in allowed,
+            f"the job is succeeded on one machine, and {job.get('state')} on another",
+        )
+    note = recovered["note"] or ""
+    need(("after a gap" in note) == TRIGGER, f"the note is {note!r}")
+    return f"{recovered['state']}, then {last.get('state') or last['error']['code']}"

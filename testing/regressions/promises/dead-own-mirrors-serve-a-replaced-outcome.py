@@ -8,7 +8,7 @@ def bring_back_the_dead(is_third_on):
         rig.add_worker("w", rig.add_user())
         own = [mirror(rig, f"m{index}") for index in range(3)]
         use(rig, own)
-        succeed_without(rig, "m2")
+        ended = succeed_without(rig, "m2")
         dead = own[:2] if TRIGGER else []
         for index in range(len(dead)):
             rig.kill(f"m{index}")
@@ -18,7 +18,7 @@ def bring_back_the_dead(is_third_on):
             rig.kill("m2")
         for index in range(len(dead)):
             mirror(rig, f"m{index}")
-        return need_no_other_outcome(rig, first)
+        return need_no_other_outcome(rig, ended, first)
 
 
 def case_a_job_has_one_outcome_while_the_survivor_is_off():

@@ -7,7 +7,7 @@ def case_a_job_has_one_outcome_after_forgotten_nodes_thaw():
     with Rig(relays=3) as rig:
         send = lambda number: [rig.processes[f"relay{index}"].send_signal(number) for index in (0, 1)]
         rig.add_worker("w", rig.add_user())
-        succeed_without(rig, "relay2")
+        ended = succeed_without(rig, "relay2")
         send(signal.SIGSTOP)
         rig.start_relay(2)
         if TRIGGER:
@@ -19,7 +19,7 @@ def case_a_job_has_one_outcome_after_forgotten_nodes_thaw():
         first = recover(rig)
         rig.kill("relay2")
         send(signal.SIGCONT)
-        return need_no_other_outcome(rig, first)
+        return need_no_other_outcome(rig, ended, first)
 
 
 main(globals())

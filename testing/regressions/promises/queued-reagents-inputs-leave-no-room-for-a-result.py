@@ -22,6 +22,11 @@ def case_a_queue_of_reagents_that_fit_one_at_a_time_drains():
             jobs[0]["state"] == "succeeded",
             f"after 60 s they are {[job['state'] for job in jobs]}: {jobs[0].get('waiting')}",
         )
+        # The next results may be as large, so they wait until this one has gone, and no longer.
+        rig.cli("fetch", "w/K0", "--out", "out")
+        rig.cli("delete", "w/K0")
+        last = rig.job("wait", "w/K5", "--wait", "90s")
+        need(last["state"] == "succeeded", f"the last is {last['state']}: {last.get('waiting')}")
 
 
 main(globals())

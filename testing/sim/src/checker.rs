@@ -59,6 +59,8 @@ pub struct Violation {
 }
 
 pub struct Checker {
+    /// A story has taken this job's outcome from its worker and both mirrors that had it.
+    pub lost_with_three_disks: Option<JobId>,
     worker: Verifier,
     jobs: BTreeMap<JobId, Job>,
     /// The job that ran under each user's key.
@@ -121,6 +123,7 @@ impl Checker {
             worker_time_ms: 0,
             in_instrument: None,
             violation: None,
+            lost_with_three_disks: None,
         }
     }
 
@@ -313,7 +316,10 @@ impl Checker {
             Verdict::Unknown(_) => job.unknown = true,
             Verdict::Expired(summary) => job.summary = Some(summary.outcome_digest),
         }
-        let is_dropped = matches!(statement.verdict, Verdict::Unknown(_) | Verdict::Expired(_));
+        let is_dropped = match statement.verdict {
+            Verdict::Unknown(_) => self.lost_with_three_disks != Some(statement.job),
+            ref verdict => matches!(verdict, Verdict::Expired(_)),
+        };
         let succeeded =
             matches!(statement.verdict, Verdict::Expired(it) if it.state == State::Succeeded);
         match is_dropped && job.is_accepted() && job.is_owed(now) || succeeded && !job.collected {

@@ -416,9 +416,9 @@ impl<D: Disk> Worker<D> {
             // The user's own job says more than "unknown" does, unless this one ran before it.
             (
                 Some(Verdict::Unknown(_)),
-                Some(own @ (Verdict::Alias(_) | Verdict::Conflict(..))),
+                Some(own @ (Verdict::Alias(first) | Verdict::Conflict(first, _))),
                 _,
-            ) if !self.may_have_forgotten(request) => Decision::Declare(own),
+            ) if first != job && !self.may_have_forgotten(request) => Decision::Declare(own),
             // Whoever left it is not there to hear this, so it needs a record for a deposit.
             (Some(verdict @ Verdict::Unknown(_)), _, Some(grant))
                 if caller.session == NO_SESSION

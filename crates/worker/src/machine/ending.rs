@@ -167,8 +167,7 @@ impl<D: Disk> Worker<D> {
         // A held job starts only once its owner has ruled the gap out.
         let gap = active.spans_gap.filter(|_| may_have_run || !active.is_from_last_epoch);
         // A second outcome could contradict one that users hold, or that lost mirrors go on serving.
-        let is_unknown =
-            gap == Some(Gap::Certain) && outcome.output.is_none() && outcome.kept.is_none();
+        let is_unknown = gap == Some(Gap::Certain) && !has_findings(&outcome);
         if may_have_run || gap.is_some() {
             outcome.note += if outcome.note.is_empty() { "" } else { "; " };
             outcome.note += AFTER_GAP;
@@ -241,6 +240,12 @@ impl<D: Disk> Worker<D> {
 
 pub fn unstarted(state: State, why: &str) -> Outcome {
     Outcome { note: clip(why.into()), ..Outcome::new(state, Some(false)) }
+}
+
+/// Whether this machine has seen the job end, or has any of its output.
+fn has_findings(Outcome { state, output, kept, .. }: &Outcome) -> bool {
+    let has_output = output.is_some() && *output != sealrun_archive::inline(&[], &[]);
+    *state != State::Interrupted || has_output || kept.is_some()
 }
 
 fn outcome_of(end: End, cancelled: Option<&str>) -> Outcome {

@@ -9,7 +9,7 @@
 //! | exited | its true outcome, if its supervisor synced the output; or interrupted, with its exit code and its output as it is now | the same |
 //! | exited, with a blob | its true outcome; as above if the blob cannot be completed | the same |
 //!
-//! After a gap, a worker that knows that its disk went back signs an outcome only to hand over output.
+//! After a gap, a worker that knows that its disk went back ends a job of which it finds nothing as unknown.
 //!
 //! No row launches a job whose last record is a start. Any other task that is still running is killed.
 

@@ -202,3 +202,26 @@ fn a_greeting_costs_no_entry_and_a_late_key_gets_what_waited_for_it() {
     bench.restart();
     assert_eq!(bench.job_by(OWNER, key("K")), Some(job));
 }
+
+#[test]
+fn readers_in_pages_outlast_a_trim_and_obey_a_revocation() {
+    let mut bench = Bench::new();
+    let mut rng = sealrun_protocol::Rng::seeded(2);
+    for number in 0..700 {
+        let (name, address) = (format!("user{number}"), sealrun_protocol::Address(rng.bytes()));
+        bench.command(Command::Allow { name, address, tasks: Vec::new() }).unwrap().unwrap();
+    }
+    bench.allow("guest", GUEST);
+    let job = bench.run_keyed(GUEST, "sequence", "FC1");
+    let mailbox = bench.mailbox(GUEST);
+    let is_served = |bench: &mut Bench| bench.search(GUEST, mailbox, &Name::Outcome(job)).is_some();
+    assert!(is_served(&mut bench));
+    let last_page = bench.journal("last_seq");
+    bench.restart();
+    bench.pass(9 * DAY);
+    assert!(
+        bench.journal("last_seq") - bench.journal("entries") >= last_page && is_served(&mut bench)
+    );
+    bench.command(Command::Revoke { name: "guest".into() }).unwrap().unwrap();
+    assert!(!is_served(&mut bench));
+}

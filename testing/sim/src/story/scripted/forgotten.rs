@@ -1,11 +1,16 @@
 //! Nodes that return with their disks, after they were forgotten or declared dead.
 
-use super::{HOUR, WORKER, witnesses::SECOND};
+use super::{DAY, HOUR, WORKER, witnesses::SECOND};
 use crate::{
     Violation,
     story::Story,
     world::{CLIENTS, Site, Stop, Who},
 };
+use sealrun_client::core::Draft;
+use sealrun_protocol::message::ClientMessage;
+use sealrun_storage::fake::FakeDisk;
+use sealrun_worker::Command;
+use std::time::Duration;
 
 const SERVED: &str = "heard: an outcome from a mirror";
 
@@ -32,6 +37,37 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
         world.switch_off(Who::Node(2));
         assert!(!story.are_outcomes_served()?);
     }
+    Ok(())
+}
+
+/// The checker fails a job that has two outcomes, or another in the key ledger.
+#[test]
+fn a_recovered_worker_signs_no_second_outcome() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.command(0, Command::Pause { task: None });
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("reagent") };
+    let job = story.world.submit(0, vec![draft])[0];
+    story.world.run_for(10 * SECOND)?;
+    story.world.nodes[2].deaf_until = Duration::MAX;
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    story.step_until(|story| story.world.checker.outcome(job).is_some())?;
+    let world = &mut story.world;
+    (world.epoch_may_change, world.checker.lost_with_three_disks) = (true, Some(job));
+    world.switch_off(WORKER);
+    [0, 1].into_iter().for_each(|gone| world.swap_mirror_disk(gone, &FakeDisk::new()));
+    world.nodes[2].deaf_until = Duration::ZERO;
+    world.install(0, Site::empty());
+    world.switch_on(WORKER);
+    for wait in [SECOND, 2 * HOUR, 8 * DAY, 2 * HOUR, 8 * DAY, 2 * HOUR] {
+        world.leap(wait);
+        world.run_for(60 * SECOND)?;
+        world.report.counts.remove("heard: unknown");
+        let request = world.clients[0].requests.last().cloned().expect("it made one");
+        world.query(0, ClientMessage::Submit(request));
+        world.run_for(20 * SECOND)?;
+        assert!(world.report.counts.contains_key("heard: unknown"));
+    }
+    assert_eq!(world.status(0).map(|status| (status.jobs, status.keys)), Some((0, 1)));
     Ok(())
 }
 
