@@ -59,7 +59,7 @@ pub struct Violation {
 }
 
 pub struct Checker {
-    /// A story has taken this job's outcome from its worker and both mirrors that had it.
+    /// A story has taken any outcome of this job from its worker and most of its mirrors.
     pub lost_with_three_disks: Option<JobId>,
     worker: Verifier,
     jobs: BTreeMap<JobId, Job>,

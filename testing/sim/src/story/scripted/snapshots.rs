@@ -115,9 +115,11 @@ fn a_queue_that_went_back_with_all_its_mirrors_does_not_start() -> Result<(), Vi
     story.world.epoch_may_change = true;
     story.world.restore_in_place(0, site);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
+    story.world.checker.lost_with_three_disks = Some(job);
     story.world.run_for(30 * SECOND)?;
     story.world.command(0, Command::Resume { pause: None, task: None });
-    story.step_until(|story| story.state(job).is_some())?;
+    story.step_until(|story| matches!(story.entry(job).verdict(), Some(Verdict::Unknown(_))))?;
+    story.world.run_for(30 * SECOND)?;
     assert!(!story.world.checker.has_run(job));
     Ok(())
 }
