@@ -359,7 +359,7 @@ impl<D: Disk> Worker<D> {
         let outlasts_epoch =
             || self.left.is_cancel_by_key(job, request) && !self.may_have_forgotten(request);
         let why = match spent {
-            Some(Spent::Own(used)) if used.job == job => return used.expired.map(Verdict::Expired),
+            Some(Spent::Own(used)) if used.job == job => return used.verdict(),
             _ if request.epoch != self.journal.epoch() && !outlasts_epoch() => {
                 "the worker has lost the journal that this request was made for"
             }
@@ -416,9 +416,18 @@ impl<D: Disk> Worker<D> {
             // The user's own job says more than "unknown" does, unless this one ran before it.
             (
                 Some(Verdict::Unknown(_)),
-                Some(own @ (Verdict::Alias(_) | Verdict::Conflict(..))),
+                Some(own @ (Verdict::Alias(first) | Verdict::Conflict(first, _))),
                 _,
-            ) if !self.may_have_forgotten(request) => Decision::Declare(own),
+            ) if first != job && !self.may_have_forgotten(request) => Decision::Declare(own),
+            // Whoever left it is not there to hear this, so it needs a record for a deposit.
+            (Some(verdict @ Verdict::Unknown(_)), _, Some(grant))
+                if caller.session == NO_SESSION
+                    && grant.live
+                    && request.task().is_some()
+                    && !self.may_have_dropped(job, request.deadline_ms) =>
+            {
+                Decision::Settle(verdict)
+            }
             (Some(verdict), ..) => Decision::Declare(verdict),
             (None, Some(_), _) if self.commits.is_backed_up() => Decision::NotNow(Wait::Busy),
             // A cancel may use the room that is kept for ending jobs.
