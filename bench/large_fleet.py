@@ -22,6 +22,7 @@ from outside.session import Identity, Session, from_text, open_reply
 
 TASKS = "[tasks.reagent]\ncommand = ['true']\nrequire_key = true\ntimeout = '1h'\n"
 COORDINATOR, KEYS, LOG = 40, 0, 10
+PUBLISH = 9
 EDIT, SUCCESSION = 0, 1
 PARTY, GRANT, APPOINTMENT = 3, 5, 9
 PERSON, WORKER = 0, 1
@@ -46,6 +47,7 @@ class Crowd:
 
     def ask(self, caller: Identity, appointment: int, question: list[Any]) -> Any:
         with link.dial(self.relay, caller) as line:
+            line.send(link.frame([PUBLISH, [caller.party.signing, caller.sealing]]))
             session = Session(caller, self.hub, line.look_up(self.hub)[1])
             call = session.call([[COORDINATOR, [random.getrandbits(64), appointment, question]]])
             line.send(link.datagram(self.hub, wire.encode(call)))

@@ -16,7 +16,7 @@ def after_a_hidden(rig, change, *command):
         rig.kill("hub")
     alice = rig.spawn("alice", "fleet", *command, "--wait", "90s")
     until(
-        lambda: alice.poll() is not None or "is left" in (rig.dir / "alice.err").read_text(),
+        lambda: (rig.dir / "alice.err").read_text(),
         "Alice's edit",
         60,
     )
@@ -24,6 +24,12 @@ def after_a_hidden(rig, change, *command):
     if alice.wait():
         need("run the command again" in (rig.dir / "alice.err").read_text(), "Alice was not told what to do")
         rig.cli("fleet", *command, "--wait", "90s")
+
+
+def is_dismissed(rig, name):
+    rig.cli("fleet", "status", "--wait", "60s")
+    people = {it.get("name"): it["state"] for it in rig.job("fleet", "people")["people"]}
+    need(people[name] != "administrator", f"{name} is still an administrator")
 
 
 def case_a_new_identity():
@@ -41,19 +47,13 @@ def case_a_new_identity():
 def case_an_appointment():
     with Rig() as rig:
         after_a_hidden(rig, lambda: rig.cli("fleet", "admin", "ada", user="bob"), "admin", "ada", "--remove")
-        need(
-            rig.cli("fleet", "invite", "eve", user="ada", ok=False).returncode,
-            "Ada is still an administrator",
-        )
+        is_dismissed(rig, "ada")
 
 
 def case_an_administrators_next_key():
     with Rig() as rig:
         after_a_hidden(rig, lambda: rig.cli("rotate-key", user="bob"), "admin", "bob", "--remove")
-        need(
-            rig.cli("fleet", "invite", "eve", user="bob", ok=False).returncode,
-            "Bob is still an administrator",
-        )
+        is_dismissed(rig, "bob")
 
 
 def case_a_command_that_is_repeated_is_still_only_left():

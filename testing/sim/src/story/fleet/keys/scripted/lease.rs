@@ -5,7 +5,7 @@ use crate::{
     story::{DAY, HOUR, fleet::WORKER},
     world::{Stop, Who},
 };
-use sealrun_protocol::message::ClientMessage;
+use sealrun_protocol::{JobId, message::ClientMessage};
 use std::time::Duration;
 
 #[test]
@@ -16,11 +16,7 @@ fn other_tasks_go_on_for_72_hours_without_the_coordinator_whether_the_worker_is_
         lab.turn_off(HUB);
         for (hours, starts) in [(71, true), (2, false)] {
             lab.pass_while(hours * HOUR, is_off)?;
-            lab.world().query(0, ClientMessage::Tasks);
-            lab.idle(5)?;
-            let draft = lab.fleet.story.draft("quick");
-            let job = lab.world().submit(0, vec![draft])[0];
-            lab.idle(30)?;
+            let job = lab.submit_quick()?;
             assert_eq!(lab.world().checker.has_run(job), starts);
             if !starts {
                 let status = lab.world().status(0).expect("it runs");
@@ -47,7 +43,33 @@ fn a_worker_that_was_removed_during_a_long_absence_is_told_by_the_coordinator() 
     Ok(())
 }
 
+#[test]
+fn a_recovered_coordinator_confirms_no_roster_until_the_other_administrator_has_answered() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    lab.appoint(ADA, 1, true)?;
+    lab.idle(10)?;
+    lab.pass_while(73 * HOUR, true)?;
+    let job = lab.submit_quick()?;
+    let status = lab.world().status(0).expect("it runs");
+    assert!(
+        !lab.world().checker.has_run(job)
+            && status.waiting_for.is_some_and(|it| it.contains("bob"))
+    );
+    lab.repair_roster()?;
+    lab.idle(30)?;
+    assert!(lab.world().checker.has_run(job));
+    Ok(())
+}
+
 impl Lab {
+    fn submit_quick(&mut self) -> Told<JobId> {
+        self.world().query(0, ClientMessage::Tasks);
+        self.idle(5)?;
+        let draft = self.fleet.story.draft("quick");
+        let job = self.world().submit(0, vec![draft])[0];
+        self.idle(30).map(|()| job)
+    }
+
     fn pass_while(&mut self, time: Duration, is_off: bool) -> Told {
         let world = self.world();
         world.are_tasks_sure = true;
