@@ -3,7 +3,6 @@
 
 Applies each mutant of mutants/*.toml to a scratch copy of the source under target/, and prints the
 first seed at which a promise breaks. A mutant that names a scripted `story` must fail that instead.
-That is one of the simulator's, unless `suite` has the arguments that pick another of Cargo's tests.
 Exits with 1 if a mutant survives, or no longer applies.
 """
 
@@ -76,10 +75,10 @@ def hunt(seeds: int, threads: int) -> str | None:
     return None
 
 
-def tell(story: str, suite: str | None) -> str | None:
-    """Returns how a scripted story fails."""
-    stories = ["cargo", "test", *PROFILE, *suite.split()] if suite else STORIES
-    ran = subprocess.run([*stories, story], cwd=SCRATCH, capture_output=True, text=True)
+def tell(story: str) -> str | None:
+    """Returns how a scripted story fails. One that is not the simulator's begins with Cargo's options."""
+    command = ["cargo", "test", *PROFILE, *story.split()] if story.startswith("-") else [*STORIES, story]
+    ran = subprocess.run(command, cwd=SCRATCH, capture_output=True, text=True)
     if "running 1 test\n" not in ran.stdout:
         print(f"{ran.stderr}no single story is called {story}", file=sys.stderr)
         return None
@@ -120,7 +119,7 @@ def main() -> int:
         originals = {file: (SCRATCH / file).read_text() for file, _, _ in edits}
         apply(edits)
         story = mutants[name].get("story")
-        caught = tell(story, mutants[name].get("suite")) if story else hunt(args.seeds, args.threads)
+        caught = tell(story) if story else hunt(args.seeds, args.threads)
         for file, text in originals.items():
             (SCRATCH / file).write_text(text)
         verdict = caught or "SURVIVED " + (story or f"{args.seeds} seeds")

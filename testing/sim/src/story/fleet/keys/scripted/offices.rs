@@ -20,7 +20,7 @@ fn a_recovery_waits_for_a_worker_that_is_off() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -29,7 +29,7 @@ fn a_move_ends_no_wait_for_a_worker() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
     lab.idle(10)?;
     lab.appoint(ADA, HUB, false)?;
     lab.expect_taken_in_the_end(1, key)
@@ -44,7 +44,7 @@ fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
     let key = lab.spend(0)?;
     lab.turn_off(0);
     lab.hide_all_since(&past);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -59,7 +59,7 @@ fn withdrawing_a_ticket_whose_use_is_hidden_frees_no_key() -> Told {
         lab.turn_off(0);
         lab.hide_all_since(&past);
         lab.fleet.edit(ADA, |edit| edit.remove_worker("seq0").map(|_| Default::default()))?;
-        lab.appoint(ADA, 1, true)?;
+        lab.recover_without_bob(1)?;
         lab.idle(10)?;
         if moves {
             lab.fleet.edit(ADA, |edit| {
@@ -84,7 +84,7 @@ fn a_recovery_waits_for_a_worker_that_only_the_old_host_knows() -> Told {
     let key = lab.spend(0)?;
     lab.turn_off(0);
     lab.hide_all_since(&past);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -98,7 +98,7 @@ fn a_recovery_that_moves_still_waits_for_a_hidden_worker() -> Told {
     lab.announce_to(HUB);
     lab.idle(2)?;
     lab.hide_all_since(&past);
-    lab.appoint(ADA, HUB, true)?;
+    lab.recover_without_bob(HUB)?;
     lab.idle(40)?;
     lab.appoint(ADA, 1, false)?;
     lab.expect_taken_in_the_end(1, key)
@@ -119,7 +119,7 @@ fn only_one_of_two_moves_gets_the_keys() -> Told {
         lab.run(1, key);
         lab.idle(30)?;
         lab.repair_roster()?;
-        lab.appoint(ADA, 1, true)?;
+        lab.recover_without_bob(1)?;
         lab.expect_taken_in_the_end(1, key)?;
     }
     Ok(())
@@ -133,7 +133,7 @@ fn a_move_that_is_shown_late_undoes_no_recovery() -> Told {
     lab.fleet.wait_for_laptops()?;
     let with_the_move = lab.world().past();
     lab.hide_all_since(&before);
-    lab.appoint(ADA, 0, true)?;
+    lab.recover_without_bob(0)?;
     lab.idle(20)?;
     let key = lab.spend(0)?;
     lab.hide_all_since(&with_the_move);
@@ -153,4 +153,12 @@ fn a_coordinator_that_notices_a_gap_asks_every_worker() -> Told {
     lab.idle(30)?;
     lab.end_pauses(1);
     lab.expect_taken_in_the_end(1, key)
+}
+
+impl Lab {
+    /// A wait for him would hide whether the census also waits for the workers.
+    fn recover_without_bob(&mut self, at: usize) -> Told {
+        self.appoint(ADA, at, true)?;
+        self.fleet.edit(ADA, |edit| edit.waive(0, "bob").map(|()| Default::default()))
+    }
 }
