@@ -1,4 +1,4 @@
-# A relay can hide or lose a change of the roster
+# A relay could hide or lose a change of the roster
 
 **Found by** the developers, and reproduced on real processes by a model.
 
@@ -9,7 +9,7 @@ an invitation.
 **Cause.** A worker that was off learns of changes only from the mirrors, and nothing that an administrator signs says
 that a roster is still current.
 
-**Open, since the design cannot prevent it.** Take two worlds. In one, nobody changed the roster while the worker was
+**Why no patch could mend it.** Take two worlds. In one, nobody changed the roster while the worker was
 off, and the administrators are away. In the other, Bob revoked Ada or Alice, and the relay hides or has lost that. The
 worker has the same disk and gets the same signed bytes in both, since its only way to Bob is the relay. Alice's roster on
 an empty node names the worker's as its forebear, just as one that she wrote in office would. Likewise, the second use of an
@@ -19,9 +19,10 @@ So a worker that waits in the second world waits in the first: after every resta
 knows has come online, since any one may be the removed one. One lost laptop would then stop a fleet for good. Rosters that
 expire would only bound the time, and stop a fleet whose administrators are on leave.
 
-No command calls such a change confirmed. Each names the workers that have yet to confirm it, and `--wait` waits for them.
+**Fix.** A lab's own machine now [orders the roster](../roster-log.md), and workers ask it. A revocation that is only left for it can still
+be withheld, and `fleet revoke` then exits with 14. The scripts have gained a coordinator that stays on.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Tests,** in `testing/regressions/`:
 
 - `fleet/relay-that-hides-a-roster-lets-a-revoked-person-run.py`
 - `fleet/relay-passes-on-a-removed-administrators-roster.py`

@@ -1,13 +1,8 @@
-# After `rotate-key`, nothing can be collected from a fleet's worker that is off
+# After `rotate-key`, nothing could be collected from a fleet's worker that was off
 
-**Open, and not attempted.** **Found by** a model that tested the operator's tools. 0.3.0 has it too.
+Deposits and the mirrors' policy name the old key, and only the worker makes them again. So `fetch` waited until it had run.
 
-**How it shows.** A result waits on the mirrors, and its user changes keys. `fetch` then waits until the worker has run again.
-Nothing is lost.
+The home keeps its earlier keys, but cannot tell which one a silent worker last heard of. So until that worker has given the present key
+a card, searches and downloads that get nothing try each key in turn.
 
-**Cause.** Deposits and the mirrors' policy name the old key, and only the worker makes them again.
-
-**What a fix takes.** The client would collect as two identities at once, which its links, sessions and downloads do not allow
-for. Refusing to rotate would delay the answer to a theft. For now, the command names each such worker, and says so.
-
-**Test.** `testing/regressions/fleet/new-key-cannot-collect-while-a-fleets-worker-is-off.py` is expected to fail.
+The script is `testing/regressions/fleet/new-key-cannot-collect-while-a-fleets-worker-is-off.py`.

@@ -20,7 +20,7 @@ fn a_recovery_waits_for_a_worker_that_is_off() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover(1)?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -29,7 +29,7 @@ fn a_move_ends_no_wait_for_a_worker() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover(1)?;
     lab.idle(10)?;
     lab.appoint(ADA, HUB, false)?;
     lab.expect_taken_in_the_end(1, key)
@@ -133,8 +133,11 @@ fn a_move_that_is_shown_late_undoes_no_recovery() -> Told {
     lab.fleet.wait_for_laptops()?;
     let with_the_move = lab.world().past();
     lab.hide_all_since(&before);
-    lab.appoint(ADA, 0, true)?;
+    lab.turn_off(HUB);
+    lab.recover(0)?;
+    lab.turn_on(HUB);
     lab.idle(20)?;
+    lab.repair_roster()?;
     let key = lab.spend(0)?;
     lab.hide_all_since(&with_the_move);
     lab.expect_taken_in_the_end(1, key)
