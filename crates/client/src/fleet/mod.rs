@@ -109,8 +109,8 @@ impl Fleet {
         }
         let workers = client.workers();
         client.close().await?;
-        let is_member = |it: &Worker| fleet.workers().any(|(_, address)| address == it.address);
-        let workers = workers.into_iter().filter(is_member).collect();
+        let members = BTreeSet::from_iter(fleet.workers().map(|(_, address)| address));
+        let workers = workers.into_iter().filter(|it| members.contains(&it.address)).collect();
         Ok((fleet, workers))
     }
 

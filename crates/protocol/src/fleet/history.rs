@@ -104,7 +104,9 @@ impl History {
 
     /// Adds what another process of the same party has saved.
     pub fn absorb(&mut self, saved: Saved) {
-        let other = Log::replay(self.membership.fleet, saved.entries);
+        let has_news = !self.log.entries().starts_with(&saved.entries);
+        let other =
+            Log::replay(self.membership.fleet, saved.entries.into_iter().filter(|_| has_news));
         if other.contains(self.log.head()) || self.prefers(&other) {
             self.follow(other);
         } else {

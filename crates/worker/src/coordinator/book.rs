@@ -1,16 +1,16 @@
 //! What a coordinator's records add up to. They lie in the journal of the worker that hosts it.
 
-use super::View;
+use super::{
+    View,
+    table::{Row, Table},
+};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, KeyName,
     coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round, Uploader},
     fleet::{FactId, Party},
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -67,7 +67,8 @@ pub struct Book {
     uploaded: BTreeMap<Uploader, Round>,
     used_tickets: BTreeSet<FactId>,
     /// Under a name, and a place in `workers`. Only uploads give a name to several.
-    claims: BTreeMap<(KeyName, u32), Claim>,
+    claims: Table,
+    /// The others are spent.
     held: BTreeSet<(u32, KeyName)>,
     workers: Vec<Address>,
     places: BTreeMap<Address, u32>,
@@ -94,18 +95,18 @@ impl Book {
             Record::Claims(Claims { worker, claim, names }) => {
                 let place = self.place(*worker);
                 for &name in names {
-                    let kept = self.claims.entry((name, place)).or_insert(*claim);
-                    *kept = (*claim).max(*kept);
-                    match kept {
+                    match claim {
+                        Claim::Held if self.claim(*worker, name).is_some() => continue,
                         Claim::Held => self.held.insert((place, name)),
                         Claim::Spent => self.held.remove(&(place, name)),
                     };
+                    self.claims.insert((name, place));
                 }
             }
             Record::Free(worker, names) => {
                 let place = self.place(*worker);
                 for &name in names {
-                    self.claims.remove(&(name, place));
+                    self.claims.remove((name, place));
                     self.held.remove(&(place, name));
                 }
             }
@@ -130,12 +131,11 @@ impl Book {
     }
 
     pub fn claim(&self, worker: Address, name: KeyName) -> Option<Claim> {
-        self.claims.get(&(name, *self.places.get(&worker)?)).copied()
+        self.claims_to(name).find(|it| it.0 == worker).map(|(_, claim)| claim)
     }
 
     pub fn claims_to(&self, name: KeyName) -> impl Iterator<Item = (Address, Claim)> {
-        let claims = self.claims.range((name, 0)..=(name, u32::MAX));
-        claims.map(|(&(_, place), &claim)| (self.workers[place as usize], claim))
+        self.claims.rows_of(name).into_iter().map(|row| self.read(row))
     }
 
     pub fn held_by(&self, worker: Address) -> impl Iterator<Item = KeyName> {
@@ -145,15 +145,12 @@ impl Book {
 
     /// The claims to the next names. It is empty at the end.
     pub fn page(&self, after: Option<KeyName>) -> Vec<Claims> {
-        let from = after.map_or(Bound::Unbounded, |name| Bound::Excluded((name, u32::MAX)));
         let (mut lists, mut last) = (BTreeMap::<_, Vec<_>>::new(), None);
-        for (count, (&(name, place), &claim)) in
-            self.claims.range((from, Bound::Unbounded)).enumerate()
-        {
+        for (count, row @ (name, _)) in self.claims.rows_after(after).enumerate() {
             if last.replace(name) != Some(name) && count >= MAX_NAMES {
                 break;
             }
-            lists.entry((self.workers[place as usize], claim)).or_default().push(name);
+            lists.entry(self.read(row)).or_default().push(name);
         }
         lists.into_iter().map(|((worker, claim), names)| Claims { worker, claim, names }).collect()
     }
@@ -197,6 +194,11 @@ impl Book {
         let all = view.workers.iter().filter(|(id, _)| !view.waived.contains(&(round, **id)));
         let names = all.filter(|(id, it)| is_awaited(id, it)).map(|(_, it)| it.name.clone());
         BTreeSet::from_iter(names).into_iter().collect()
+    }
+
+    fn read(&self, (name, place): Row) -> (Address, Claim) {
+        let claim = if self.held.contains(&(place, name)) { Claim::Held } else { Claim::Spent };
+        (self.workers[place as usize], claim)
     }
 
     fn is_uploader(&self, uploader: Uploader, round: Round) -> bool {
@@ -255,7 +257,7 @@ mod tests {
             book.apply(&Record::Claims(claims.clone()));
             assert_eq!(book.held_by(worker).count(), names.len());
             book.apply(&Record::Free(worker, names));
-            assert!(book.claims.is_empty() && book.held.is_empty());
+            assert!(book.page(None).is_empty() && book.held.is_empty());
             assert!(book.still_standing(claims).is_none());
         }
     }
@@ -272,6 +274,8 @@ mod tests {
             fetched.extend(page.into_iter().map(Record::Claims));
             page = book.page(Some(last));
         }
-        assert!(fetched.len() > 3 && replay(&fetched).claims == book.claims);
+        let all =
+            |it: &Book| Vec::from_iter(it.claims.rows_after(None).map(|row| (row, it.read(row))));
+        assert!(fetched.len() > 3 && all(&replay(&fetched)) == all(&book));
     }
 }

@@ -7,6 +7,7 @@ mod book;
 mod import;
 mod keys;
 mod office;
+mod table;
 mod view;
 
 pub use book::{Book, Office, Record, Subject};
