@@ -4,14 +4,16 @@
 
 **How it shows.** A mock relay gave a user the challenge of a real node, which then welcomed the mock as that user.
 
-**Cause.** A login signs only the nonce and the lane. It gives a route, and no key.
+**Cause.** A login signed only the nonce and the lane. It gives a route, and no key.
 
-**Open, since a node cannot tell.** A user dials one address, and something there passes the challenge and the login between
-them and a node. That is what the mock does, and also what nginx, a load balancer and a tunnel do. The node and the user
-get the same bytes in both worlds. Signing the name that was dialled helps only if the node is told every name that leads to
-it, and refusing the others would shut out each released set-up behind a proxy. Binding the login to the TLS session
-fails there too, and a hostile relay can always claim to be such a proxy. The login gives a route, and no key or grant.
+**Fix.** A login signs the host that was dialled, and a node refuses a name that is not its own. A proxy and a hostile relay pass
+on the same bytes, so only the host can say which names are its own. A node knows those of its URL, its certificate and its
+addresses, and `--public-name` gives the rest. Binding the login to TLS would fail behind nginx. Binding it to the token would
+not help, since the other relay chooses which token its users hold.
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**What remains.** A login for a loopback address names no host, since tunnels listen there on any port. So a hostile relay on the
+user's own machine can still pass one on. That gives it a route, and no key or grant.
+
+**Tests,** in `testing/regressions/`:
 
 - `relay/login-for-one-relay-works-at-another.py`

@@ -1,4 +1,4 @@
-# A cut sends a worker away from its quorum (open)
+# A cut sends a worker away from its quorum
 
 **Found by** a model that tested the relay.
 
@@ -6,8 +6,6 @@
 
 **Cause.** A link judges a node only by how many nodes it reaches.
 
-**Open.** No fix for this case was built. Neither the tie-break that was tried for [an even split](even-split-keeps-parties-apart.md)
-nor the detour helps: the script failed with both. The worker's link to its mirrors would have to stay on their side, and
-its link to clients go to the other, while its one bulk link needs both.
+**Fix.** That of [an even split](even-split-keeps-parties-apart.md): the worker still moves, and reaches its mirrors by a second connection.
 
-**Test.** `testing/regressions/relay/worker-is-sent-away-from-its-quorum.py`, which is expected to fail.
+**Test.** `testing/regressions/relay/worker-is-sent-away-from-its-quorum.py`.

@@ -2,15 +2,14 @@
 
 use crate::{
     Alarm, FarEnd, LinkConfig,
+    bridge::Bridge,
     dial::dial,
     frame::Frame,
-    line::Credentials,
-    partner::Partner,
     socket::Socket,
     uplink::{Connection, Dial, Failure, Output, Uplink},
 };
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use sealrun_protocol::{Now, Rng};
+use sealrun_protocol::{Now, route::LinkEvent};
 use std::{
     future::poll_fn,
     io,
@@ -28,31 +27,29 @@ const TURN: usize = 64;
 type Dialled = (usize, Result<Connection<Socket>, Failure>);
 
 pub struct Driver {
-    config: Arc<LinkConfig>,
     far: FarEnd,
+    bridge: Bridge,
     uplink: Uplink<Socket>,
     dials: FuturesUnordered<BoxFuture<'static, Dialled>>,
 }
 
+/// Where a chosen connection's commands come from, and its events go.
+struct Owner<'a> {
+    far: &'a FarEnd,
+    bridge: &'a mut Bridge,
+}
+
 impl Driver {
-    pub fn new(
-        config: LinkConfig,
-        credentials: Credentials,
-        far: FarEnd,
-        partner: Option<Partner>,
-        early: bool,
-    ) -> Self {
-        let config = Arc::new(config);
-        let uplink = Uplink::new(config.clone(), credentials, partner, early, Rng::system());
-        Self { config, far, uplink, dials: FuturesUnordered::new() }
+    pub fn new(uplink: Uplink<Socket>, far: FarEnd) -> Self {
+        Self { far, uplink, bridge: Bridge::default(), dials: FuturesUnordered::new() }
     }
 
     pub async fn run(mut self) {
         let mut alarm = Alarm::default();
         loop {
             let is_searching = self.uplink.is_searching();
-            let (far, uplink) = (&self.far, &mut self.uplink);
-            let output = poll_fn(|cx| poll(cx, uplink, far, &mut alarm));
+            let (far, uplink, bridge) = (&self.far, &mut self.uplink, &mut self.bridge);
+            let output = poll_fn(|cx| poll(cx, uplink, bridge, far, &mut alarm));
             tokio::select! {
                 // The present connection gets the last word before a new one replaces it.
                 biased;
@@ -73,12 +70,17 @@ impl Driver {
     fn carry_out(&mut self, output: Output<Socket>) {
         match output {
             Output::Dial(dial) => {
-                let (index, open) = (dial.index, Connection::open(dial, self.config.clone()));
+                let (index, open) =
+                    (dial.index, Connection::open(dial, self.uplink.config().clone()));
                 self.dials.push(open.map(move |dialled| (index, dialled)).boxed());
             }
             Output::DropDials => self.dials.clear(),
             Output::Close(socket) => drop(socket),
-            Output::DropCommands => self.far.discard_commands(),
+            Output::DropCommands => {
+                self.far.discard_commands();
+                // The next node may be on another side.
+                self.bridge = Bridge::default();
+            }
             Output::Event(event) => self.far.emit(event),
         }
     }
@@ -88,6 +90,7 @@ impl Driver {
 fn poll(
     cx: &mut Context<'_>,
     uplink: &mut Uplink<Socket>,
+    bridge: &mut Bridge,
     far: &FarEnd,
     alarm: &mut Alarm,
 ) -> Poll<Output<Socket>> {
@@ -96,10 +99,12 @@ fn poll(
     }
     let now = Now::system();
     uplink.handle_partner(cx.waker(), now);
-    if let Some(Err(failure)) = uplink.connection().map(|it| it.poll(cx, Some(far), now)) {
+    let owner = &mut Some(Owner { far, bridge });
+    if let Some(Err(failure)) = uplink.connection().map(|it| it.poll(cx, owner, now)) {
         uplink.handle_lost(failure, now);
     }
-    uplink.advance(now).into_iter().for_each(|at| alarm.set(cx, at));
+    let times = [bridge.poll(cx, uplink, far, now), uplink.advance(now)];
+    times.into_iter().flatten().min().into_iter().for_each(|at| alarm.set(cx, at));
     uplink.poll_output().map_or(Poll::Pending, Poll::Ready)
 }
 
@@ -109,24 +114,24 @@ impl Connection<Socket> {
         let (socket, nonce) = dialled.map_err(|error| Failure::Dial(error.to_string()))?;
         let (mut new, mut alarm) = (wanted.opened(socket, nonce, Now::system()), Alarm::default());
         let challenged = poll_fn(|cx| {
-            new.poll(cx, None, Now::system())?;
+            new.poll(cx, &mut None, Now::system())?;
             alarm.set(cx, new.line.poll_timeout());
             if new.line.is_challenged() { Poll::Ready(Ok::<_, Failure>(())) } else { Poll::Pending }
         });
         challenged.await.map(|()| new)
     }
 
-    /// Does all that can be done now. Without `far`, it only waits for the challenge.
+    /// Does all that can be done now. Without an owner, it only waits for the challenge.
     fn poll(
         &mut self,
         cx: &mut Context<'_>,
-        far: Option<&FarEnd>,
+        owner: &mut Option<Owner>,
         now: Now,
     ) -> Result<(), Failure> {
-        self.read(cx, far, now)?;
+        self.read(cx, owner, now)?;
         self.line.handle_timeout(now)?;
-        if far.is_some() || !self.line.is_challenged() {
-            self.write(cx, far, now)?;
+        if owner.is_some() || !self.line.is_challenged() {
+            self.write(cx, owner, now)?;
         }
         Ok(())
     }
@@ -134,12 +139,12 @@ impl Connection<Socket> {
     fn read(
         &mut self,
         cx: &mut Context<'_>,
-        far: Option<&FarEnd>,
+        owner: &mut Option<Owner>,
         now: Now,
     ) -> Result<(), Failure> {
         for turn in 1..=TURN {
-            self.emit(far);
-            if far.is_some_and(|far| far.poll_room(cx).is_pending()) {
+            self.emit(owner, now);
+            if owner.as_ref().is_some_and(|it| it.far.poll_room(cx).is_pending()) {
                 self.line.handle_activity(now);
                 break;
             }
@@ -158,22 +163,34 @@ impl Connection<Socket> {
         Ok(())
     }
 
-    fn emit(&mut self, far: Option<&FarEnd>) {
-        if let Some(far) = far {
-            std::iter::from_fn(|| self.line.poll_event()).for_each(|event| far.emit(event));
+    fn emit(&mut self, owner: &mut Option<Owner>, now: Now) {
+        let Some(Owner { far, bridge }) = owner else { return };
+        if let Some((to, side)) = self.line.poll_beyond() {
+            bridge.crossing.handle_beyond(to, side, now.tick);
+        }
+        while let Some(event) = self.line.poll_event() {
+            if !matches!(event, LinkEvent::Absent(address) if bridge.crossing.leads_to(address)) {
+                far.emit(event);
+            }
         }
     }
 
-    fn write(&mut self, cx: &mut Context<'_>, far: Option<&FarEnd>, now: Now) -> io::Result<()> {
+    fn write(
+        &mut self,
+        cx: &mut Context<'_>,
+        owner: &mut Option<Owner>,
+        now: Now,
+    ) -> io::Result<()> {
         for turn in 1..=TURN {
             if self.socket.poll_ready(cx)?.is_pending() {
                 return Ok(());
             }
-            let frame = match (self.line.poll_frame(), far) {
+            let frame = match (self.line.poll_frame(), &mut *owner) {
                 (Some(frame), _) => frame,
-                (None, Some(far)) if self.line.may_send() => {
+                (None, Some(Owner { far, bridge })) if self.line.may_send() => {
                     let Poll::Ready(Some(command)) = far.poll_command(cx) else { break };
                     self.line.handle_sent(now);
+                    bridge.handle_command(&command, now);
                     command.into()
                 }
                 (None, _) => break,

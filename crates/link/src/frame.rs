@@ -6,8 +6,8 @@
 //! node  -> party   Challenge
 //! party -> node    Login
 //! node  -> party   Welcome or Refused
-//! then             Send, Publish, Lookup, ListMirrors, Backlog, Ping
-//!                  Deliver, Keys, Mirrors, Absent, Pong, Doubt
+//! then             Send, Publish, Lookup, ListMirrors, Backlog, Ping, Mark
+//!                  Deliver, Keys, Mirrors, Absent, Beyond, Pong, Doubt, Mark
 //! ```
 //!
 //! The checksum keeps a damaged route or hint from being believed. The data is sealed end to end and
@@ -127,12 +127,31 @@ pub enum Frame {
     InLine,
     #[n(20)]
     Rush(#[n(0)] bool),
+    /// Follows pushed results, and the party repeats it.
+    #[n(21)]
+    Mark(#[n(0)] Mark),
+    /// The node has no way to this recipient, who may be beyond a cut.
+    #[n(22)]
+    Beyond(#[n(0)] Route, #[n(1)] Side),
     /// Answers a frame that could not be read.
     #[n(30)]
     Unsupported(#[n(0)] Unread),
     /// Stands for a frame of a later release.
     #[n(31)]
     Unknown(#[n(0)] Unread),
+}
+
+/// The IDs and URLs of the nodes that one node reaches, with its own.
+pub type Side = std::collections::BTreeMap<u64, String>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Mark {
+    /// Of all that has been pushed on this connection.
+    #[n(0)]
+    pub bytes: u64,
+    /// By the node's own clock.
+    #[n(1)]
+    pub sent_ms: u64,
 }
 
 /// What a node says of itself.
@@ -172,6 +191,9 @@ pub struct Login {
     pub other_tokens: Option<Vec<String>>,
     #[n(9)]
     pub release: Option<Release>,
+    /// The host that was dialled, unless that is the party's own machine.
+    #[n(10)]
+    pub host: Option<String>,
 }
 
 impl Frame {
@@ -231,6 +253,7 @@ impl Frame {
             Self::Deliver { head, data, .. } => head.len() + data.len(),
             Self::Publish(keys) | Self::Keys(keys) => keys.sealing.len(),
             Self::Mirrors(mirrors) => mirrors.len() * 1400,
+            Self::Beyond(_, side) => side.values().map(|url| 12 + url.len()).sum(),
             Self::Forgotten(nodes) => nodes.iter().map(String::len).sum(),
             Self::Unsupported(unread) | Self::Unknown(unread) => unread.bytes().len(),
             _ => 0,
@@ -276,8 +299,9 @@ impl Login {
         lane: Lane,
         serve: Option<Lane>,
         tokens: &[String],
+        host: Option<String>,
     ) -> Self {
-        let signature = identity.sign(Label::Login, &Self::signed_bytes(&nonce, serve));
+        let signature = identity.sign(Label::Login, &Self::signed_bytes(&nonce, serve, &host));
         Self {
             attempt,
             nonce,
@@ -289,6 +313,7 @@ impl Login {
             version: VERSION,
             other_tokens: (tokens.len() > 1).then(|| tokens[1..].into()),
             release: Some(RELEASE),
+            host,
         }
     }
 
@@ -296,14 +321,15 @@ impl Login {
         self.token.into_iter().chain(self.other_tokens.into_iter().flatten()).collect()
     }
 
-    /// The address whose key signed [`Self::nonce`].
+    /// The address whose key signed [`Self::nonce`] and [`Self::host`].
     pub fn verify(&self) -> Option<Address> {
-        let signed = Self::signed_bytes(&self.nonce, self.serve);
+        let signed = Self::signed_bytes(&self.nonce, self.serve, &self.host);
         self.key.verify(Label::Login, &signed, &self.signature).ok().map(|()| self.key.address())
     }
 
-    fn signed_bytes(nonce: &[u8; 32], serve: Option<Lane>) -> Vec<u8> {
-        [&nonce[..], &[serve.map_or(0, |lane| 1 + lane as u8)]].concat()
+    fn signed_bytes(nonce: &[u8; 32], serve: Option<Lane>, host: &Option<String>) -> Vec<u8> {
+        let host = host.as_deref().unwrap_or_default().as_bytes();
+        [&nonce[..], &[serve.map_or(0, |lane| 1 + lane as u8)], host].concat()
     }
 }
 

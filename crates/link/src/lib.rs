@@ -2,10 +2,13 @@
 //!
 //! [`Link`] is all that clients, workers and mirrors need. Under it, [`frame`] is the wire format,
 //! [`line`] decides about one connection, [`redial`] about the next one and [`uplink`] between them,
-//! all with no I/O, and [`dial`] and [`socket`] own the sockets.
+//! all with no I/O, and [`dial`] and [`socket`] own the sockets. While the relay is cut in parts, a
+//! link keeps a second one to the other side.
 
 mod alarm;
+mod bridge;
 mod config;
+mod crossing;
 pub mod dial;
 mod driver;
 pub mod frame;
@@ -13,9 +16,11 @@ pub mod line;
 mod link;
 #[cfg(target_os = "linux")]
 pub mod local;
+mod pace;
 pub mod partner;
 mod pipe;
 pub mod redial;
+mod search;
 pub mod shortcut;
 pub mod socket;
 pub mod timing;

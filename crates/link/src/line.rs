@@ -3,10 +3,10 @@
 //! Any frame may be lost, repeated, reordered or replayed from another connection. The party
 //! repeats its last step until it is answered, and the node answers every repeat.
 
-use crate::frame::{Frame, Login, Older, Status, VERSION};
+use crate::frame::{Frame, Login, Mark, Older, Side, Status, VERSION};
 use sealrun_protocol::{
     Identity, Now,
-    route::{Lane, LinkEvent},
+    route::{Lane, LinkEvent, Route},
     timers::{GIVE_UP, IDLE_PING, LONGEST_PATIENCE, PROBE_STEP},
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -34,6 +34,7 @@ pub struct Credentials {
 pub struct Line {
     credentials: Arc<Credentials>,
     attempt: u64,
+    host: Option<String>,
     phase: Phase,
     /// Commands follow the login without waiting for its answer.
     is_early: bool,
@@ -42,6 +43,10 @@ pub struct Line {
     status: Option<Status>,
     doubt: Option<u64>,
     token_expiry: Option<u64>,
+    beyond: Option<(Route, Side)>,
+    /// The last two, since the node judges the line by the time between its answers.
+    marks: VecDeque<Mark>,
+    delivered_bytes: usize,
     opened: Duration,
     last_heard: Duration,
     last_sent: Duration,
@@ -91,6 +96,10 @@ impl Line {
             status: None,
             doubt: None,
             token_expiry: None,
+            host: None,
+            beyond: None,
+            marks: VecDeque::new(),
+            delivered_bytes: 0,
             opened: now.tick,
             last_heard: now.tick,
             last_sent: now.tick,
@@ -117,10 +126,16 @@ impl Line {
         self.round_trip = round_trip;
     }
 
+    /// The login then counts only at a node of that name.
+    pub fn set_host(&mut self, host: &str) {
+        self.host = Some(host.into());
+    }
+
     /// From a challenge, or from the [shortcut](crate::shortcut).
     pub fn handle_nonce(&mut self, nonce: [u8; 32], now: Now) {
         let Credentials { identity, tokens, serve, lane } = &*self.credentials;
-        let login = Box::new(Login::sign(identity, nonce, self.attempt, *lane, *serve, tokens));
+        let (attempt, host) = (self.attempt, self.host.clone());
+        let login = Box::new(Login::sign(identity, nonce, attempt, *lane, *serve, tokens, host));
         self.frame = Some(Frame::Login(login.clone()));
         self.phase = Phase::ExpectWelcome { login, since: now.tick };
         self.silence = None;
@@ -173,7 +188,13 @@ impl Line {
             }
             (Frame::Doubt(node), _) => self.doubt = Some(node),
             (Frame::TokenExpires(wall_ms), _) => self.token_expiry = Some(wall_ms),
+            (Frame::Beyond(to, side), _) => self.beyond = Some((to, side)),
+            (Frame::Mark(mark), _) => {
+                self.marks.drain(..self.marks.len().saturating_sub(1));
+                self.marks.push_back(mark);
+            }
             (frame, _) => {
+                self.delivered_bytes = self.delivered_bytes.saturating_add(frame.size_hint());
                 self.last_work = now.tick;
                 if self.is_open() || self.events.len() < MAX_EARLY_EVENTS {
                     self.events.extend(frame.into_event());
@@ -240,8 +261,18 @@ impl Line {
         self.doubt.take()
     }
 
+    /// Ask after each frame.
+    pub fn poll_beyond(&mut self) -> Option<(Route, Side)> {
+        self.beyond.take()
+    }
+
+    /// The bytes that have been delivered since the last call, and when any last came.
+    pub fn poll_progress(&mut self) -> (usize, Duration) {
+        (std::mem::take(&mut self.delivered_bytes), self.last_heard)
+    }
+
     pub fn poll_frame(&mut self) -> Option<Frame> {
-        self.frame.take()
+        self.frame.take().or_else(|| self.marks.pop_front().map(Frame::Mark))
     }
 
     pub fn poll_event(&mut self) -> Option<LinkEvent> {

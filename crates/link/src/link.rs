@@ -1,8 +1,11 @@
 //! The handle through which a party sends commands and receives events.
 
-use crate::{LinkConfig, driver::Driver, frame, line::Credentials, partner::Partner, pipe::Pipe};
+use crate::{
+    LinkConfig, driver::Driver, frame, line::Credentials, partner::Partner, pipe::Pipe,
+    socket::Socket, uplink::Uplink,
+};
 use sealrun_protocol::{
-    Envelope, Identity,
+    Envelope, Identity, Rng,
     route::{Datagram, Lane, LinkCommand, LinkEvent},
 };
 use std::{
@@ -135,8 +138,12 @@ impl Link {
         early: bool,
     ) -> Self {
         let credentials = Credentials { identity, tokens: config.tokens(), serve, lane };
+        Self::run(Uplink::new(config.into(), credentials, partner, early, Rng::system()))
+    }
+
+    pub(crate) fn run(uplink: Uplink<Socket>) -> Self {
         let (link, far) = Self::pair();
-        tokio::spawn(Driver::new(config, credentials, far, partner, early).run());
+        tokio::spawn(Driver::new(uplink, far).run());
         link
     }
 }

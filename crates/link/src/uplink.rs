@@ -3,11 +3,17 @@
 use crate::{
     LinkConfig, RelayUrl,
     dial::Purpose,
+    frame::Side,
     line::{Credentials, Line, LineError},
-    partner::{Parting, Partner, Place},
+    pace::Pace,
+    partner::{Partner, Place},
     redial::Redial,
+    search::Search,
 };
-use sealrun_protocol::{Now, Rng, route::LinkEvent};
+use sealrun_protocol::{
+    Now, Rng,
+    route::{Lane, LinkEvent},
+};
 use std::{collections::VecDeque, mem, sync::Arc, task::Waker, time::Duration};
 
 /// For the round trip, from a dial that may have been slow for other reasons.
@@ -22,6 +28,9 @@ pub struct Uplink<S> {
     partner: Option<Partner>,
     urls: Vec<RelayUrl>,
     redial: Redial,
+    pace: Pace,
+    /// The sides of a cut that the party has other links to.
+    avoided: Vec<Side>,
     current: Option<Connection<S>>,
     /// Why each URL last failed.
     failures: Vec<Option<String>>,
@@ -70,7 +79,8 @@ pub struct Connection<S> {
     pub line: Line,
     url: usize,
     took_shortcut: bool,
-    parting: Parting,
+    /// For a node other than its partner's.
+    parting: Search,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,6 +95,8 @@ pub enum Failure {
     Left,
     #[error("moving away from the node of the worker's other link")]
     Parted,
+    #[error("the download is slow; trying another node")]
+    Slow,
     #[error("logging in again with the new token")]
     NewToken,
 }
@@ -108,6 +120,8 @@ impl<S> Uplink<S> {
             config,
             partner,
             redial: Redial::new(urls.len(), rng.fork()),
+            pace: Pace::default(),
+            avoided: Vec::new(),
             current: None,
             failures: vec![None; urls.len()],
             turns: vec![0; urls.len()],
@@ -124,13 +138,33 @@ impl<S> Uplink<S> {
         }
     }
 
+    /// It takes any node but theirs, even one that asks parties to leave.
+    pub fn avoiding(self, avoided: Vec<Side>) -> Self {
+        Self { avoided, ..self }
+    }
+
+    pub fn avoided(&self) -> &[Side] {
+        &self.avoided
+    }
+
+    pub fn config(&self) -> &Arc<LinkConfig> {
+        &self.config
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
     pub fn connection(&mut self) -> Option<&mut Connection<S>> {
         self.current.as_mut()
     }
 
     /// Whether it wants a connection, or a better one.
     pub fn is_searching(&self) -> bool {
-        self.current.as_ref().is_none_or(Connection::wants_out)
+        self.current.as_ref().is_none_or(|Connection { line, parting, .. }| {
+            let has_better = line.is_draining() || parting.is_on() || self.pace.is_searching();
+            line.is_suspect() || (has_better && self.avoided.is_empty())
+        })
     }
 
     /// Call it before the line is run. `task` is woken when the partner has more news.
@@ -148,12 +182,14 @@ impl<S> Uplink<S> {
             let is_another = old.is_draining() || new.line.node() != old.node();
             old.is_suspect() || (!new.line.is_draining() && is_another)
         });
-        if !is_better {
+        let is_avoided = |node| self.avoided.iter().any(|side| side.contains_key(&node));
+        if !is_better || new.line.node().is_some_and(is_avoided) {
             self.outputs.push_back(Output::Close(new.socket));
             return self.redial.handle_declined(new.url, now);
         }
         let is_fine = old.is_some_and(|old| !old.is_suspect() && !old.is_draining());
-        self.handle_lost(if is_fine { Failure::Parted } else { Failure::Left }, now);
+        let choice = if self.pace.is_searching() { Failure::Slow } else { Failure::Parted };
+        self.handle_lost(if is_fine { choice } else { Failure::Left }, now);
         self.outputs.push_back(Output::DropDials);
         self.redial.handle_chosen(new.url, now);
         (self.current, self.early) = (Some(new), false);
@@ -174,6 +210,7 @@ impl<S> Uplink<S> {
         if matches!(failure, Failure::Line(LineError::Refused(_))) {
             self.reload_tokens();
         }
+        self.pace.handle_move();
         self.redial.set_eager(line.is_in_demand());
         self.redial.handle_lost(url, now);
         // The owner never knew of that connection, and a better one is already there.
@@ -196,7 +233,7 @@ impl<S> Uplink<S> {
     /// Returns when to run the line and call this again, unless something happens sooner.
     pub fn advance(&mut self, now: Now) -> Option<Duration> {
         self.review_login(now);
-        let parting_at = self.confer(now);
+        let (parting_at, pace_at) = (self.confer(now), self.review_pace(now));
         let is_outage = self.current.is_none() && self.redial.is_outage();
         if !mem::replace(&mut self.was_outage, is_outage) && is_outage {
             self.outputs.push_back(Output::Event(LinkEvent::Outage));
@@ -210,14 +247,18 @@ impl<S> Uplink<S> {
         if let Some(line) = self.line().filter(|line| line.is_open()) {
             self.redial.set_patience(line.patience());
         }
-        self.redial.set_content(self.current.is_some() && !is_suspect);
+        let has_a_node = self.current.is_some() || !self.avoided.is_empty();
+        self.redial.set_content(has_a_node && !is_suspect);
         let is_searching = self.is_searching();
         if mem::replace(&mut self.was_searching, is_searching) && !is_searching {
             self.outputs.push_back(Output::DropDials);
             self.redial.handle_abandoned();
         }
         let dial_at = if is_searching { self.start_dials(now) } else { None };
-        [parting_at, dial_at, self.line().map(Line::poll_timeout)].into_iter().flatten().min()
+        [parting_at, pace_at, dial_at, self.line().map(Line::poll_timeout)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output<S>> {
@@ -248,7 +289,8 @@ impl<S> Uplink<S> {
             // Parties that lost the relay together have had as many turns, so chance decides.
             let is_promising =
                 turn == 0 || (self.has_shortcut && turn > 1 && self.rng.below(PLAIN_EVERY) > 0);
-            let purpose = match is_promising && (early || self.current.is_none()) {
+            let takes_any = (early || self.current.is_none()) && self.avoided.is_empty();
+            let purpose = match is_promising && takes_any {
                 true => Purpose::EarlyLink,
                 false => Purpose::Link,
             };
@@ -294,7 +336,16 @@ impl<S> Uplink<S> {
         partner.set_own_place(Place { url: Some(*url), node, has_peers });
         let may_move = self.credentials.serve.is_none();
         let together = may_move && node == other.node && (has_peers || other.has_peers);
-        parting.review(together, line.last_work(), now.tick)
+        parting.review(together, Some(line.last_work()), now.tick)
+    }
+
+    /// A busy node is slow for a reason that more dials would only add to.
+    fn review_pace(&mut self, now: Now) -> Option<Duration> {
+        let downloads = self.credentials.lane == Lane::Bulk && self.credentials.serve.is_none();
+        let line = &mut self.current.as_mut().filter(|_| downloads)?.line;
+        let (bytes, heard) = line.poll_progress();
+        self.pace.handle_progress(bytes, heard);
+        self.pace.review(line.has_peers() && line.patience().is_zero(), now.tick)
     }
 
     /// Returns whether they have changed.
@@ -328,6 +379,10 @@ impl Dial {
         // TCP, TLS and the upgrade take a round trip each.
         let trips = 1 + u32::from(self.url.tls) + u32::from(nonce.is_none());
         line.set_round_trip(((now.tick - self.began) / trips).min(LONGEST_GUESS));
+        // Whatever listens on the party's own machine, such as a tunnel, is there by its own choice.
+        if !self.url.is_loopback() {
+            line.set_host(self.url.bare_host());
+        }
         if self.early {
             line.set_early();
         }
@@ -335,12 +390,6 @@ impl Dial {
             line.handle_nonce(nonce, now);
         }
         let (url, took_shortcut) = (self.index, nonce.is_some());
-        Connection { socket, line, url, took_shortcut, parting: Parting::default() }
-    }
-}
-
-impl<S> Connection<S> {
-    fn wants_out(&self) -> bool {
-        self.line.is_suspect() || self.line.is_draining() || self.parting.is_searching()
+        Connection { socket, line, url, took_shortcut, parting: Search::default() }
     }
 }

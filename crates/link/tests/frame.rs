@@ -51,6 +51,7 @@ fn login() -> impl Strategy<Value = Frame> {
         let key = KeyProof { signing: nonce, sealing_hash: Hash::of(&nonce) };
         let signature = Signature(signature);
         Frame::Login(Box::new(Login {
+            host: None,
             release: Some(frame::RELEASE),
             attempt,
             nonce,
@@ -207,7 +208,7 @@ fn the_examples_in_the_manual_are_what_the_code_makes() {
         Frame::Login(
             Login {
                 release: Some(frame::Release([0, 5, 0])),
-                ..Login::sign(&identity, [2; 32], 7, Lane::Control, None, &[])
+                ..Login::sign(&identity, [2; 32], 7, Lane::Control, None, &[], None)
             }
             .into(),
         ),

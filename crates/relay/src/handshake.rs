@@ -3,6 +3,7 @@
 
 use crate::{
     message::{Greeting, Member, Message, PeerFrame},
+    names::Names,
     router::{Party, Refusal},
 };
 use sealrun_link::frame::{Frame, Older, Status, VERSION};
@@ -19,6 +20,7 @@ pub struct Greeter {
     nonce: [u8; 32],
     draining: bool,
     status: Option<Status>,
+    names: Names,
 }
 
 #[derive(Debug)]
@@ -86,7 +88,12 @@ impl ClusterKey {
 impl Greeter {
     /// Without a key, no node may join.
     pub fn new(me: Member, key: Option<ClusterKey>, draining: bool, rng: &mut Rng) -> Self {
-        Self { me, key, nonce: rng.bytes(), draining, status: None }
+        Self { me, key, nonce: rng.bytes(), draining, status: None, names: Names::default() }
+    }
+
+    /// Beside that in the node's own URL.
+    pub fn with_names(self, names: Names) -> Self {
+        Self { names, ..self }
     }
 
     pub fn with_status(self, status: Status) -> Self {
@@ -114,6 +121,9 @@ impl Greeter {
                 let Some(address) = login.verify() else {
                     return Verdict::Refused { attempt, why: Refusal::BadSignature };
                 };
+                if login.host.as_ref().is_some_and(|it| !self.names.include(it, &self.me.url)) {
+                    return Verdict::Refused { attempt, why: Refusal::OtherName };
+                }
                 let release = login.release.unwrap_or_default();
                 let (lane, serve, tokens) = (login.lane, login.serve, login.into_tokens());
                 Verdict::Party(Party {

@@ -9,6 +9,7 @@ pub mod disks;
 mod error;
 pub mod handshake;
 pub mod message;
+pub mod names;
 pub mod node;
 pub mod policy;
 pub mod quota;

@@ -23,6 +23,8 @@ use tokio::sync::{Notify, SemaphorePermit};
 const KEPT_FOR: Duration = Duration::from_secs(30);
 /// Charged for each piece beside its bytes.
 const OVERHEAD_BYTES: usize = 4096;
+/// Until a node knows that a line is fast, it stops for a round trip after every few pieces.
+const LONGEST_TRIP: Duration = Duration::from_millis(400);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
@@ -40,6 +42,8 @@ struct State {
     last_push: Option<(BlobId, Duration)>,
     /// How long a whole piece takes on this client's line. A blob's pieces leave back to back.
     piece_time: Duration,
+    /// The last piece was a full one, so its blob probably has more.
+    expects_more: bool,
 }
 
 impl Inbox {
@@ -50,6 +54,7 @@ impl Inbox {
         {
             state.piece_time = (now - at).mul_f64(PIECE_BYTES as f64 / piece.1.len() as f64);
         }
+        state.expects_more = piece.1.len() >= PIECE_BYTES;
         drop(state);
         self.keep(blob, piece);
         self.0.pushed.notify_waiters();
@@ -110,6 +115,7 @@ impl Inbox {
 impl State {
     /// When the next push will have come, if there is one on its way.
     fn idle_at(&self) -> Option<Duration> {
-        Some(self.last_push?.1 + (self.piece_time * 3).min(LONGEST_GAP))
+        let least = if self.expects_more { LONGEST_TRIP } else { Duration::ZERO };
+        Some(self.last_push?.1 + (self.piece_time * 3).clamp(least, LONGEST_GAP))
     }
 }

@@ -161,6 +161,8 @@ fn list(mirrors: &[&Identity]) -> LinkEvent {
         keys: Some(mirror.public().clone()),
         up: true,
         draining: false,
-        id: None, ..MirrorInfo::default() };
+        id: None,
+        ..MirrorInfo::default()
+    };
     LinkEvent::Mirrors(mirrors.iter().map(info).collect())
 }

@@ -41,7 +41,9 @@ class WebSocket:
         self._stream, self._protocol = stream, ClientProtocol(uri)
         self._frames: deque[Frame] = deque()
         request = self._protocol.connect()
-        if ipaddress.ip_address(stream.getpeername()[0]).is_loopback:
+        is_local = ipaddress.ip_address(stream.getpeername()[0]).is_loopback
+        self.host = None if is_local else uri.host
+        if is_local:
             request.headers[LOCAL_HEADER] = local_token()[0]
         self._protocol.send_request(request)
         self._flush()
@@ -86,9 +88,10 @@ class Link:
         attempt = random.getrandbits(64)
         for head in self.heads():
             if head[0] == CHALLENGE:
-                signature = identity.sign("sealrun/1/login", head[1] + b"\0")
+                host = connection.host
+                signature = identity.sign("sealrun/1/login", head[1] + b"\0" + (host or "").encode())
                 login = [attempt, head[1], identity.key_proof, signature, 0, None, None, VERSION]
-                self.send(frame([LOGIN, login]))
+                self.send(frame([LOGIN, [*login, None, None, host] if host else login]))
             elif head[:2] == [WELCOME, attempt]:
                 break
 

@@ -26,7 +26,7 @@ def case_status_learns_of_a_jobs_end_when_look_ups_are_slow():
     dead, live = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
     dead.bind(("127.0.1.1", 53)), live.bind(("127.0.1.2", 53))
     threading.Thread(target=answer, args=(live,), daemon=True).start()
-    with Rig(relay_flags=["--open"]) as rig:
+    with Rig(relay_flags=["--open", "--public-name", "relay.test"]) as rig:
         (settings := rig.dir / "resolv.conf").write_text("nameserver 127.0.1.2\n")
         subprocess.run(["mount", "--bind", settings, "/etc/resolv.conf"], check=True)
         rig.add_worker("w", rig.add_user(urls=[f"ws://relay.test:{rig.ports[0]}"]))

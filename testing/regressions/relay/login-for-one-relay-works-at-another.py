@@ -1,4 +1,4 @@
-"""A mock relay hands a user the challenge of a real node, and shows that node the user's answer."""
+"""A mock relay hands a user the challenge of a real node, and shows that node the user's answer. Needs root, and namespaces of its own."""
 
 import cbor2
 from outside import link
@@ -8,9 +8,13 @@ from websockets.sync.client import connect
 from websockets.sync.server import serve
 
 TRIGGER = not os.environ.get("CONTROL")
+# On loopback the mock would be a tunnel on the user's own machine, and those must work.
+MOCK = "192.0.2.1"
+os.environ |= {"NO_PROXY": "*", "no_proxy": "*"}
 
 
 def case_a_login_counts_only_at_the_relay_that_it_was_made_for():
+    subprocess.run(["ip", "address", "add", MOCK, "dev", "lo"], check=True)
     with Rig() as rig:
         answers = []
 
@@ -29,9 +33,9 @@ def case_a_login_counts_only_at_the_relay_that_it_was_made_for():
                     return answers.append(tag)
                 answers.append(None)
 
-        with serve(mock, "127.0.0.1", 0) as server:
+        with serve(mock, MOCK, 0) as server:
             threading.Thread(target=server.serve_forever, daemon=True).start()
-            rig.add_user(urls=[f"ws://127.0.0.1:{server.socket.getsockname()[1]}"])
+            rig.add_user(urls=[f"ws://{MOCK}:{server.socket.getsockname()[1]}"])
             rig.cli("add", "w", rig.add_user("nobody"), ok=False)
             rig.spawn("user", "tasks", "w")
             until(lambda: answers, "the user's login")
@@ -40,6 +44,20 @@ def case_a_login_counts_only_at_the_relay_that_it_was_made_for():
             link.WELCOME not in answers,
             "the node welcomed the mock as a user who had never dialled that node",
         )
+
+
+def case_a_balancers_name_works_once_the_host_has_given_it():
+    with Rig(relay_flags=["--open"]) as rig:
+        (rig.dir / "hosts").write_text("127.0.0.1 front.test\n")
+        subprocess.run(["mount", "--bind", rig.dir / "hosts", "/etc/hosts"], check=True)
+        rig.mounts.append("/etc/hosts")
+        owner = rig.add_user(urls=[Line(rig).urls[0].replace("127.0.0.1", "front.test")])
+        until(lambda: "--public-name" in rig.cli("doctor", ok=False).stdout, "the refusal's advice", 60)
+        rig.kill("relay0")
+        rig.node_flags += ["--public-name", "front.test"]
+        rig.start_relay(0)
+        rig.add_worker("w", owner)
+        rig.cli("run", "w", "spend", "tag=a", "--wait", "60s")
 
 
 main(globals())

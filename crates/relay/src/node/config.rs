@@ -3,6 +3,7 @@
 use crate::{
     Error,
     handshake::ClusterKey,
+    names::{self, Names},
     router::{Access, Settings},
 };
 use bytesize::ByteSize;
@@ -16,7 +17,7 @@ use tokio_rustls::{
     rustls::{
         CipherSuite, ServerConfig,
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     },
 };
 
@@ -39,6 +40,10 @@ pub struct Config {
     /// The URL at which other nodes reach this one, and its lasting name [default: from --listen]
     #[arg(long, value_name = "URL")]
     pub advertise: Option<RelayUrl>,
+    /// The name of a proxy or load balancer in front of this node, unless --advertise or its own
+    /// certificate has that name; may be repeated
+    #[arg(long = "public-name", value_name = "HOST", value_parser = names::parse)]
+    pub public_names: Vec<ServerName<'static>>,
     /// Nodes of one zone may fail together, so a worker's copies go to different zones [default: a
     /// zone of its own]
     #[arg(long, value_name = "NAME", value_parser = zone_name)]
@@ -83,6 +88,7 @@ pub struct Config {
 #[derive(Default)]
 pub(super) struct Credentials {
     pub tls: Option<TlsAcceptor>,
+    pub names: Names,
     /// Of the first certificate in the chain to expire, in seconds since 1970.
     pub certificate_expiry: Option<i64>,
     /// As hashes, which compare in constant time.
@@ -135,12 +141,14 @@ impl Config {
     pub(super) fn credentials(&self) -> Result<Credentials, Error> {
         let metrics_secrets =
             self.metrics_secret.as_deref().map_or(Ok(Vec::new()), read_secrets)?;
+        let mut names = Names { hosts: self.public_names.clone(), certificate: None };
         let (Some(cert), Some(key)) = (&self.tls_cert, &self.tls_key) else {
-            return Ok(Credentials { metrics_secrets, ..Credentials::default() });
+            return Ok(Credentials { names, metrics_secrets, ..Credentials::default() });
         };
         let chain = CertificateDer::pem_file_iter(cert)
             .and_then(Iterator::collect::<Result<Vec<_>, _>>)
             .map_err(unusable(cert))?;
+        names.certificate = chain.first().cloned();
         let parsed = chain.iter().filter_map(|der| x509_parser::parse_x509_certificate(der).ok());
         let certificate_expiry = parsed.map(|(_, it)| it.validity().not_after.timestamp()).min();
         let private = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
@@ -158,7 +166,7 @@ impl Config {
         config.send_tls13_tickets = 0;
         config.alpn_protocols = sealrun_link::shortcut::protocols();
         let tls = Some(TlsAcceptor::from(std::sync::Arc::new(config)));
-        Ok(Credentials { tls, certificate_expiry, metrics_secrets })
+        Ok(Credentials { tls, names, certificate_expiry, metrics_secrets })
     }
 
     fn url(&self, bound: SocketAddr) -> RelayUrl {

@@ -4,6 +4,7 @@ use super::{
     Shared,
     http::Arrival,
     hub::Attached,
+    lock,
     pump::{Port, pump},
 };
 use crate::{
@@ -68,14 +69,17 @@ pub async fn join(shared: Arc<Shared>, dial: Dial) {
 async fn admit<'a>(
     shared: &'a Shared,
     socket: &mut Socket,
-    Arrival { from, is_local, nonce }: Arrival,
+    Arrival { from, to, is_local, nonce }: Arrival,
 ) -> io::Result<Result<(ConnectionId, Option<SemaphorePermit<'a>>), Refusal>> {
     let key = if is_local { shared.cluster_key() } else { shared.key.clone() };
     let (leaving, status) = shared.hub.with(|router, _| (router.is_leaving(), router.status()));
     // A party gives up its present connection for a node that does not ask it to move on.
     let leaving = leaving || shared.room.is_full();
+    let mut names = lock(&shared.credentials).names.clone();
+    names.hosts.push(to.into());
     let greeter = Greeter::new(shared.me.clone(), key, leaving, &mut Rng::system())
         .with_status(status)
+        .with_names(names)
         .with_nonce(nonce);
     let mut place = None;
     let (attempt, why) = loop {

@@ -19,7 +19,7 @@ use sealrun_link::{
 };
 use std::{
     convert::Infallible,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -35,6 +35,8 @@ const FORWARDED: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"
 /// A connection that has asked for a WebSocket.
 pub struct Arrival {
     pub from: SocketAddr,
+    /// The address of this machine that it came to.
+    pub to: IpAddr,
     /// It has shown that it comes from a program on this machine.
     pub is_local: bool,
     /// For the login, if it takes the [`shortcut`].
@@ -51,6 +53,7 @@ pub async fn serve(shared: Arc<Shared>, tcp: TcpStream, from: SocketAddr) {
 /// Answers requests until one asks for a WebSocket.
 async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(Socket, Arrival)> {
     tune(&tcp, UNSENT_BYTES).ok()?;
+    let to = tcp.local_addr().ok()?.ip().to_canonical();
     let tls = lock(&shared.credentials).tls.clone();
     let (nonce, transport): (_, Box<dyn Transport>) = match tls {
         Some(tls) => {
@@ -82,7 +85,7 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     let is_local = token.map_or(Ok(false), |token| local::is_held_here(token.as_bytes())).ok()?;
     let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
     let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
-    Some((socket, Arrival { from, is_local, nonce }))
+    Some((socket, Arrival { from, to, is_local, nonce }))
 }
 
 /// Whether it shows no sign of another machine, a proxy or a web page. A tunnel shows none.

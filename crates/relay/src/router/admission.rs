@@ -45,6 +45,11 @@ pub enum Refusal {
     #[error("the login's signature does not match its key")]
     BadSignature,
     #[error(
+        "the node does not go by the host name that was dialled: check the URL, or have the relay's \
+         host start each node with --public-name for that name"
+    )]
+    OtherName,
+    #[error(
         "a token is needed: ask the relay's host for your institute's, and give it with --token"
     )]
     TokenMissing,
@@ -126,8 +131,9 @@ struct Meter {
 
 impl Refusal {
     /// With their names in the metrics.
-    pub const ALL: [(Self, &str); 12] = [
+    pub const ALL: [(Self, &str); 13] = [
         (Self::BadSignature, "bad_signature"),
+        (Self::OtherName, "other_name"),
         (Self::TokenMissing, "token_missing"),
         (Self::TokenUnknown, "token_unknown"),
         (Self::TokenExpired, "token_expired"),

@@ -48,7 +48,7 @@ use pacing::Pacer;
 use sealrun_link::{frame::Frame, socket::Unfinished};
 use sealrun_protocol::{
     Now, PublicKeys, Rng,
-    route::{Lane, Space},
+    route::{Lane, Route, Space},
 };
 use std::time::Duration;
 
@@ -394,6 +394,7 @@ impl Router {
                 return pacer.handle_backlog(id, size, connections, now);
             }
             Frame::Ping { id: ping } => return connections.wake_with(id, |it| it.answer(ping)),
+            Frame::Mark(mark) => return connections.handle_mark(id, mark, now),
             _ => {}
         }
         let Some(connection) = connections.get_mut(id) else { return };
@@ -460,7 +461,7 @@ impl Router {
                 }
             }
             PeerFrame::Absent { connection, address } => {
-                self.forwarder(now).report_absent(connection, address);
+                self.forwarder(now).report_absent(connection, Route::control(address));
             }
             PeerFrame::Pause { connection, paused } => {
                 connections.set_blocked(connection, paused, now)

@@ -137,3 +137,24 @@ fn a_frozen_node_causes_no_detour() {
     }
     assert_eq!(net.router(2).counters().received_datagrams, 0);
 }
+
+#[test]
+fn a_sender_is_told_of_a_lasting_split_but_not_of_one_missing_node() {
+    for (near, expected) in [(2, Some(vec![url(0), url(1)])), (3, None)] {
+        let mut net = Net::new(4);
+        let client = net.client(0);
+        net.severed =
+            (0..near).flat_map(|a| (near..4).flat_map(move |b| [[a, b], [b, a]])).collect();
+        let mut side_after = |time| {
+            net.run(time);
+            net.send(client, Route::control(address(1)), "request");
+            std::iter::from_fn(|| net.take(client)).find_map(|message| match message {
+                Message::Party(Frame::Beyond(_, side)) => {
+                    Some(Vec::from_iter(std::collections::BTreeSet::from_iter(side.into_values())))
+                }
+                _ => None,
+            })
+        };
+        assert_eq!([side_after(3 * SECOND), side_after(5 * SECOND)], [None, expected]);
+    }
+}

@@ -10,6 +10,7 @@ use sealrun_protocol::{
 use sealrun_relay::{
     handshake::*,
     message::{Member, Message, PeerFrame},
+    names::{self, Names},
     router::*,
 };
 use std::{sync::Arc, time::Duration};
@@ -63,21 +64,43 @@ fn a_login_proves_its_key_and_what_it_serves() {
     let (greeter, mut rng) = (greeter(None, 1), Rng::seeded(2));
     let (user, victim) = (Identity::generate(&mut rng), Identity::generate(&mut rng));
     let Message::Party(Frame::Challenge { nonce, .. }) = greeter.challenge() else { panic!() };
-    let login = Login::sign(&user, nonce, 7, Lane::Control, None, &[]);
+    let login = Login::sign(&user, nonce, 7, Lane::Control, None, &[], None);
     let judge = |login: Login| greeter.handle_message(Frame::Login(login.into()).into());
     assert!(
         matches!(judge(login.clone()), Verdict::Party(party) if party.address == user.address())
     );
     for forged in [
         Login { key: victim.proof(), ..login.clone() },
+        Login { host: Some("node0".into()), ..login.clone() },
         Login { serve: Some(Lane::Control), ..login },
-        Login { nonce, ..Login::sign(&user, [0; 32], 7, Lane::Control, None, &[]) },
+        Login { nonce, ..Login::sign(&user, [0; 32], 7, Lane::Control, None, &[], None) },
     ] {
         assert!(matches!(
             judge(forged),
             Verdict::Refused { attempt: 7, why: Refusal::BadSignature }
         ));
     }
+}
+
+#[test]
+fn a_login_counts_only_at_a_node_of_the_name_that_was_dialled() {
+    let hosts = ["Front.example", "2001:db8::1"].map(|it| names::parse(it).unwrap()).into();
+    let greeter = greeter(None, 1).with_names(Names { hosts, certificate: None });
+    let user = Identity::generate(&mut Rng::seeded(2));
+    let Message::Party(Frame::Challenge { nonce, .. }) = greeter.challenge() else { panic!() };
+    let login =
+        |host: &str| Login::sign(&user, nonce, 7, Lane::Control, None, &[], Some(host.into()));
+    let refusal = |login: Login| match greeter.handle_message(Frame::Login(login.into()).into()) {
+        Verdict::Refused { why, .. } => Some(why),
+        Verdict::Party(_) => None,
+        verdict => panic!("{verdict:?}"),
+    };
+    for host in ["node0", "front.example", "front.example.", "2001:db8:0::1"] {
+        assert_eq!(refusal(login(host)), None, "{host}");
+    }
+    assert_eq!(refusal(login("other.example")), Some(Refusal::OtherName));
+    let stripped = Login { host: None, ..login("other.example") };
+    assert_eq!(refusal(stripped), Some(Refusal::BadSignature));
 }
 
 #[test]
@@ -89,7 +112,8 @@ fn a_program_or_a_node_of_another_version_is_refused_with_who_must_upgrade() {
         verdict => panic!("{verdict:?}"),
     };
     let login = |version| {
-        let login = Login { version, ..Login::sign(&user, nonce, 7, Lane::Control, None, &[]) };
+        let login =
+            Login { version, ..Login::sign(&user, nonce, 7, Lane::Control, None, &[], None) };
         Message::from(Frame::Login(login.into()))
     };
     let mut joiner = challenged("same", &acceptor, 2);

@@ -8,5 +8,6 @@ mod cuts;
 mod handshake;
 mod net;
 mod priority;
+mod pushes;
 mod queues;
 mod watch;

@@ -23,7 +23,7 @@ use detector::Load;
 use forgetting::Forgetting;
 use peers::{Peer, Peers};
 use reach::Connectivity;
-use sealrun_link::frame::{Frame, Status};
+use sealrun_link::frame::{Frame, Side, Status};
 use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
@@ -60,6 +60,8 @@ pub struct Cluster {
     connectivity: Connectivity,
     /// The node that passes on what this one has no way for, during a cut.
     detour: Option<u64>,
+    /// Set while the cluster may be split.
+    side: Option<Side>,
     peers: Peers,
     forgetting: Forgetting,
     /// The mirror of each node that started before this one, by that node's own word.
@@ -94,6 +96,7 @@ impl Cluster {
             load: Load::default(),
             connectivity: Connectivity::default(),
             detour: None,
+            side: None,
             forgetting: Forgetting::new(membership.blank_since_ms),
             peers: Peers::new(settings, membership),
             elders: BTreeMap::new(),
@@ -217,6 +220,10 @@ impl Cluster {
 
     pub fn detour(&self, lane: Lane) -> Option<ConnectionId> {
         self.peer(self.detour?)?.outbound(lane)
+    }
+
+    pub fn side(&self) -> Option<&Side> {
+        self.side.as_ref()
     }
 
     pub fn control_links(&self) -> Vec<ConnectionId> {
@@ -543,6 +550,11 @@ impl Cluster {
         if self.connectivity.handle_tick(known, &reached, connections.len(), now) {
             connections.pong_parties();
         }
+        self.side = self.connectivity.may_be_split(connections.len(), now).then(|| {
+            let near = self.peers.by_url().filter(|(_, peer)| nodes.contains(&peer.node));
+            let near = near.filter_map(|(url, peer)| Some((peer.node?, url.clone())));
+            near.chain([(self.me.node, self.me.url.clone())]).collect()
+        });
         let best = reached.into_iter().zip(nodes).max().and_then(|(_, node)| node);
         self.detour = best.filter(|_| self.connectivity.needs_detour(connections.len(), now));
     }

@@ -2,6 +2,7 @@
 //!
 //! Each beat says how many nodes its sender reaches, and a node that is worse off than another asks
 //! its parties to move. If that lasts, the datagrams of those that cannot move take a detour.
+//! Where no node reaches both sides, the parties are told, and dial the other side too.
 
 use crate::router::connections::peer_silence;
 use sealrun_protocol::Now;
@@ -27,6 +28,7 @@ pub struct Connectivity {
     reach: Reach,
     worse_since: Option<Duration>,
     outreached_since: Option<Duration>,
+    split_since: Option<Duration>,
 }
 
 impl Connectivity {
@@ -42,6 +44,11 @@ impl Connectivity {
     /// Whether it has been outreached for longer than a restart or a busy link explains.
     pub fn needs_detour(&self, crowd: usize, now: Now) -> bool {
         self.outreached_since.is_some_and(|since| now.tick >= since + peer_silence(crowd))
+    }
+
+    /// Whether the nodes that it has long missed may be at work, with parties of their own.
+    pub fn may_be_split(&self, crowd: usize, now: Now) -> bool {
+        self.split_since.is_some_and(|since| now.tick >= since + peer_silence(crowd))
     }
 
     /// Of the `known` other nodes, some are `reached`, and each of those says how many it reaches.
@@ -60,6 +67,10 @@ impl Connectivity {
         self.worse_since = (seen != Reach::Best).then(|| self.worse_since.unwrap_or(now.tick));
         self.outreached_since =
             (seen == Reach::Outreached).then(|| self.outreached_since.unwrap_or(now.tick));
+        // A node that is alone against several keeps no parties, and holds no quorum.
+        let [near, far] = [nodes as usize, known.saturating_sub(reached.len())];
+        let is_split = near.min(far) > 1 || near == far;
+        self.split_since = is_split.then(|| self.split_since.unwrap_or(now.tick));
         let is_sure = self.worse_since.is_none_or(|since| now.tick >= since + grace);
         let has_changed = is_sure && std::mem::replace(&mut self.reach, seen) != seen;
         has_changed || had_peers != (nodes > 1)

@@ -2,13 +2,14 @@
 
 use super::{
     Inbound, Outbound, is_service,
+    pushes::PushWindow,
     queue::{FairQueue, Item},
 };
 use crate::{message::Message, router::admission::Login};
 use sealrun_link::frame::{Frame, Status};
 use sealrun_protocol::{
-    Address, Now,
-    route::Lane,
+    Now,
+    route::{Lane, Route},
     timers::{ABSENT_GAP, PARTY_SILENCE, PONG_AFTER},
 };
 use std::time::Duration;
@@ -61,7 +62,8 @@ pub enum Kind {
 
 pub struct PartyState {
     login: Login,
-    last_absent: Option<(Address, Duration)>,
+    last_absent: Option<(Route, Duration)>,
+    pub(super) pushes: PushWindow,
     /// A recipient of its datagrams is behind.
     pub(super) blocked_until: Duration,
     /// Its institute is over its rate.
@@ -70,8 +72,8 @@ pub struct PartyState {
 
 impl PartyState {
     pub fn new(login: Login) -> Self {
-        let never = Duration::ZERO;
-        Self { login, last_absent: None, blocked_until: never, throttled_until: never }
+        let (never, pushes) = (Duration::ZERO, PushWindow::default());
+        Self { login, last_absent: None, pushes, blocked_until: never, throttled_until: never }
     }
 
     pub fn login(&self) -> &Login {
@@ -91,11 +93,11 @@ impl PartyState {
         self.throttled_until = self.throttled_until.min(until);
     }
 
-    /// Returns whether to say that the address is absent, which is not repeated for each datagram.
-    pub fn note_absent(&mut self, address: Address, now: Now) -> bool {
-        let is_news = self.last_absent.is_none_or(|(old, next)| old != address || next <= now.tick);
+    /// Returns whether to say that the recipient is absent, which is not repeated for each datagram.
+    pub fn note_absent(&mut self, route: Route, now: Now) -> bool {
+        let is_news = self.last_absent.is_none_or(|(old, next)| old != route || next <= now.tick);
         if is_news {
-            self.last_absent = Some((address, now.tick + ABSENT_GAP));
+            self.last_absent = Some((route, now.tick + ABSENT_GAP));
         }
         is_news
     }
@@ -171,7 +173,7 @@ impl Connection {
 
     /// The size of the message whose turn is next.
     pub fn next_bytes(&self) -> usize {
-        self.queue.next_bytes()
+        self.queue.next().map_or(0, Item::bytes)
     }
 
     /// How many items a recall must search.
@@ -217,7 +219,10 @@ impl Connection {
                 self.go_aheads_due -= 1;
                 Some(Frame::GoAhead.into())
             }
-            Kind::Party(_) => {
+            Kind::Party(party) => {
+                if let Some(mark) = party.pushes.poll_mark() {
+                    return Some(Frame::Mark(mark).into());
+                }
                 let id = self.pong_due.take()?;
                 self.told_patience = Duration::from_millis(status.patience_ms.into());
                 Some(Frame::Pong { id, draining, status: Some(status) }.into())
@@ -264,6 +269,19 @@ impl Connection {
         };
         now.tick > self.last_heard + patience
             || (self.queue.bytes() > 0 && now.tick > self.last_progress + STUCK)
+    }
+
+    /// The window that the next item must pass, if that is a result pushed to a party's control lane.
+    pub(super) fn window_of_next(&mut self) -> Option<(&mut PushWindow, usize)> {
+        let (Kind::Party(party), Item::Packet(packet)) = (&mut self.kind, self.queue.next()?)
+        else {
+            return None;
+        };
+        let is_push = (self.lane, packet.lane) == (Lane::Control, Lane::Bulk)
+            && !packet.data.is_empty()
+            && !is_service(&packet.to[0].0)
+            && !party.is_own_mirror();
+        is_push.then_some((&mut party.pushes, packet.data.len()))
     }
 
     /// Whether this recipient is worth slowing the item's sender down for.

@@ -7,6 +7,7 @@ mod connection;
 mod demand;
 mod hold;
 mod links;
+mod pushes;
 mod queue;
 
 pub use connection::{Connection, Kind, PartyState, peer_silence};
@@ -18,7 +19,7 @@ use crate::message::{Message, News, PeerFrame};
 use demand::Demand;
 use hold::Holds;
 use queue::Item;
-use sealrun_link::frame::Frame;
+use sealrun_link::frame::{Frame, Mark};
 use sealrun_protocol::{
     Now,
     route::{Lane, Route},
@@ -39,6 +40,8 @@ pub struct Connections {
     table: BTreeMap<ConnectionId, Box<Connection>>,
     last_id: ConnectionId,
     paused: BTreeSet<ConnectionId>,
+    /// Those whose next item waits for their window, which may open by itself.
+    stalled: BTreeSet<ConnectionId>,
     /// In the queues of all connections.
     queued_bytes: usize,
     holds: Holds,
@@ -54,6 +57,7 @@ impl Connections {
             table: BTreeMap::new(),
             last_id: 0,
             paused: BTreeSet::new(),
+            stalled: BTreeSet::new(),
             queued_bytes: 0,
             holds: Holds::new(memory_bytes / 4),
             memory_bytes,
@@ -179,9 +183,16 @@ impl Connections {
     }
 
     /// The next message in its queue, and a paused sender that may now go on.
-    pub fn dequeue(&mut self, id: ConnectionId) -> Option<(Message, Option<Sender>)> {
+    pub fn dequeue(&mut self, id: ConnectionId, now: Now) -> Option<(Message, Option<Sender>)> {
         let limit = self.queue_limit();
         let connection = self.table.get_mut(&id)?;
+        if let Some((window, bytes)) = connection.window_of_next() {
+            if !window.is_open(now.tick) {
+                self.stalled.insert(id);
+                return None;
+            }
+            window.handle_sent(bytes, now.tick);
+        }
         let (item, resume) = connection.queue.pop(flow_bytes(connection.lane, limit) / 2)?;
         self.queued_bytes -= item.bytes();
         connection.taken_bytes += item.bytes();
@@ -206,6 +217,10 @@ impl Connections {
             Frame::Deliver { from, head, data: packet.data }.into()
         };
         Some((message, resume.then_some(from)))
+    }
+
+    pub fn handle_mark(&mut self, id: ConnectionId, mark: Mark, now: Now) {
+        self.wake_with(id, |it| _ = it.party_mut().map(|it| it.pushes.handle_mark(mark, now.tick)));
     }
 
     /// Takes back what is queued for these routes, or was sent to them and not yet confirmed.
@@ -238,6 +253,7 @@ impl Connections {
 
     /// The pings of a paused connection go unread, so it is answered unasked.
     pub fn review_pauses(&mut self, now: Now) {
+        std::mem::take(&mut self.stalled).into_iter().for_each(|id| self.wake(id));
         for id in self.paused.clone() {
             self.review_pause(id, now);
             let Some(connection) = self.table.get_mut(&id) else { continue };

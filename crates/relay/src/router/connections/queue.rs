@@ -157,9 +157,9 @@ impl FairQueue {
         self.items.len() + usize::from(self.sole.is_some())
     }
 
-    /// The size of the item whose turn is next.
-    pub fn next_bytes(&self) -> usize {
-        self.sole.as_ref().or(self.items.values().next()).map_or(0, Item::bytes)
+    /// The item whose turn it is.
+    pub fn next(&self) -> Option<&Item> {
+        self.sole.as_ref().or(self.items.values().next())
     }
 
     /// Past half of the limit, only senders under their share of that half get in.

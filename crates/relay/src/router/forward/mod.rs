@@ -102,9 +102,18 @@ impl<'a> Forwarder<'a> {
         }
     }
 
-    pub fn report_absent(&mut self, id: ConnectionId, address: Address) {
+    /// Tells a party here that there is no way to its datagram's recipient.
+    pub fn report_absent(&mut self, id: ConnectionId, route: Route) {
         let sender = self.connections.get_mut(id).and_then(Connection::party_mut);
-        if sender.is_some_and(|sender| sender.note_absent(address, self.now)) {
+        let side = self.cluster.side();
+        let is_told = side.is_some() || is_service(&route);
+        if !is_told || !sender.is_some_and(|sender| sender.note_absent(route, self.now)) {
+            return;
+        }
+        if let Some(side) = side {
+            self.connections.hint(id, Frame::Beyond(route, side.clone()), self.now);
+        }
+        if let Route::Service { address, .. } = route {
             self.connections.hint(id, Frame::Absent(address), self.now);
         }
     }
@@ -137,7 +146,7 @@ impl<'a> Forwarder<'a> {
         if self.gives_way(id) == Some(true) {
             return None;
         }
-        let (message, resumed) = self.connections.dequeue(id)?;
+        let (message, resumed) = self.connections.dequeue(id, self.now)?;
         if let Some(sender) = resumed {
             self.pause(sender, false);
         }
@@ -356,10 +365,8 @@ impl<'a> Forwarder<'a> {
     }
 
     fn hold(&mut self, route: Route, packet: Packet) {
-        if let Route::Service { address, .. } = route
-            && self.is_here(packet.from)
-        {
-            self.report_absent(packet.from.connection, address);
+        if self.is_here(packet.from) {
+            self.report_absent(packet.from.connection, route);
         }
         if !self.connections.holds().put(route, packet, self.now) {
             self.connections.count_drop(DropReason::HoldFull);

@@ -9,6 +9,7 @@ use sealrun_link::frame::Frame;
 use sealrun_relay::{
     handshake::{ClusterKey, Greeter, Joiner, Progress, Verdict},
     message::{Member, Message},
+    names::{self, Names},
     router::{Dial, Party},
 };
 use std::time::Duration;
@@ -38,7 +39,8 @@ impl World {
         let router = self.nodes[node].process.as_ref().expect("it is running").router();
         let (me, rng) = (router.member().clone(), &mut self.dice.rng());
         let greeter = Greeter::new(me, Some(key()), router.is_leaving(), rng);
-        let greeter = greeter.with_status(router.status()).with_nonce(nonce);
+        let names = Names { hosts: Vec::from_iter(names::parse("balancer")), certificate: None };
+        let greeter = greeter.with_status(router.status()).with_names(names).with_nonce(nonce);
         drop(router);
         self.transmit(Who::Node(node), wire, greeter.challenge());
         self.nodes[node].greet(wire, Greeting::Accepted(greeter));
