@@ -1,6 +1,7 @@
 """A fleet member's own program for claims and changes of key, written from the specification."""
 
 import base64
+import itertools
 
 from outside import link, wire
 from outside.session import Identity, Session, from_text, open_reply
@@ -43,7 +44,7 @@ def join_and_rotate(rig, invitation, host, rotations):
             [[[key.key_proof, key.sign("sealrun/1/succession", signed)] for key in pair]],
         ]
 
-    offer = [membership[5], [], [succession(pair) for pair in zip(keys, keys[1:])]]
+    offer = [membership[5], [], [succession(pair) for pair in itertools.pairwise(keys)]]
     _, page = ask(rig, keys[-1], host, 0, [LOG, offer])
     need(page[3], "set-up: the coordinator should take the new key")
 
