@@ -1,6 +1,7 @@
 """A fleet member's own program for claims and changes of key, written from the specification."""
 
 import base64
+import itertools
 
 from outside import link, wire
 from outside.session import Identity, Session, from_text, open_reply
@@ -39,7 +40,7 @@ def succession(party, *pair):
 def join_and_rotate(rig, invitation, host, rotations):
     _, membership, seed = read_invitation(invitation)[:3]
     keys = [Identity(seed), *(Identity(os.urandom(32)) for _ in range(1 + rotations))]
-    offer = [membership[5], [], [succession(membership[2], *pair) for pair in zip(keys, keys[1:])]]
+    offer = [membership[5], [], [succession(membership[2], *pair) for pair in itertools.pairwise(keys)]]
     _, page = ask(rig, keys[-1], host, 0, [LOG, offer])
     need(page[3], "set-up: the coordinator should take the new key")
 
