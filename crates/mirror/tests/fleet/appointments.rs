@@ -111,6 +111,7 @@ fn a_recovery_waits_for_a_ticket_that_was_left_for_the_last_coordinator() {
     net.switch_on(hub);
     assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Ordered);
     recover_blindly(&mut net, &mut bob, seq);
+    net.edit(&mut bob, |edit| edit.allow(Grant::of_all("team")));
     net.edit(&mut ada, |_| Ok(()));
     assert_eq!(awaited(&ada), ["pcr"]);
     assert_eq!(net.join(&ticket).replica.outcome(), Outcome::Refused(Refusal::Doubtful));
@@ -177,6 +178,9 @@ fn a_removed_administrator_cannot_fork_the_log_before_her_removal() {
         hub.into_iter().for_each(|hub| net.switch_on(hub));
         recover_blindly(&mut net, &mut ada, seq);
         let mut seq = net.switch_off();
+        let offer = Offer { entries: ada.replica.entries().into(), ..Offer::default() };
+        assert_eq!(host(&ada), Some(("seq", Origin::Census)));
+        seq.replica.answer(ada.identity.address(), offer, net.now);
         net.read(&mut seq);
         assert_eq!((host(&seq).unwrap().0, seq.people()), ("hub", vec!["bob"]));
     }
