@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a fleet's commands before and after it grows. Two of its workers run, and the rest are played here.
 
-PYTHONPATH=testing/outside bench/large_fleet.py target/release/sealrun [--people 5000] [--workers 500] [--keys 10000000]
+PYTHONPATH=testing/outside bench/large_fleet.py target/release/sealrun [--people 5000] ...
 """
 
 import argparse
@@ -45,7 +45,7 @@ class Crowd:
         self.appointment = [number for number, fact in facts if fact[0] == APPOINTMENT][-1]
         self.head, self.last_edit, self.fleet = page[0], blake3(edits[-1]).digest(), wire.decode(edits[0])[0]
 
-    def ask(self, caller: Identity, appointment: int, question: list[Any]) -> Any:
+    def ask(self, caller: Identity, appointment: int, question: list[Any]) -> list[Any]:
         with link.dial(self.relay, caller) as line:
             line.send(link.frame([PUBLISH, [caller.party.signing, caller.sealing]]))
             session = Session(caller, self.hub, line.look_up(self.hub)[1])

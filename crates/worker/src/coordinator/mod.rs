@@ -8,6 +8,8 @@ mod import;
 mod keys;
 mod office;
 mod table;
+#[cfg(test)]
+mod tests;
 mod view;
 
 pub use book::{Book, Office, Record, Subject};

@@ -152,7 +152,7 @@ impl Takeover {
 }
 
 /// The relay may have shown the last host a worker, or a freed key, and not this one.
-fn is_level(view: &View, last: &Handover) -> bool {
+pub fn is_level(view: &View, last: &Handover) -> bool {
     view.restrictions >= last.restrictions
         && last.workers.iter().all(|it| view.workers.contains_key(&it.ticket))
 }

@@ -4,7 +4,7 @@ use super::{ADA, HUB, Lab, Told};
 use crate::world::Confirmed;
 use sealrun_protocol::{
     Label,
-    coordinator::{Answer, Family, Namer, Question},
+    coordinator::{Family, Namer},
     job::{Action, Verdict},
     message::ClientMessage,
     old_claims::{Batch, Claim, Step},
@@ -77,12 +77,7 @@ fn an_earlier_releases_claims_stand_in_for_a_worker_that_is_waived() -> Told {
         (node.old_claims, node.lag) = (batches.to_vec(), Duration::from_millis(100));
     }
     lab.recover(HUB)?;
-    let round = lab.ask(&Question::Status, |answer| match answer {
-        Answer::Status(status) => Some(status.round),
-        _ => None,
-    })?;
-    lab.fleet.edit(ADA, move |edit| edit.waive(round, "seq0").map(|()| Confirmed::default()))?;
-    lab.announce();
+    lab.waive("seq0")?;
     lab.expect_taken(1, ran)?;
     lab.expect_free(1, freed)
 }

@@ -14,7 +14,11 @@ use crate::{
     story::fleet::{ADA, FleetStory},
     world::{Instrument, Past, Stop, Who},
 };
-use sealrun_protocol::{fleet::Kind, job::Verdict};
+use sealrun_protocol::{
+    coordinator::{Answer, Question},
+    fleet::Kind,
+    job::Verdict,
+};
 use std::time::Duration;
 
 type Told<T = ()> = Result<T, Violation>;
@@ -93,6 +97,16 @@ impl Lab {
             world.stop(who, Stop::Kill);
         }
         world.answer_from(past);
+    }
+
+    fn waive(&mut self, name: &'static str) -> Told {
+        let round = self.ask(&Question::Status, |answer| match answer {
+            Answer::Status(status) => Some(status.round),
+            _ => None,
+        })?;
+        self.fleet.edit(ADA, move |edit| edit.waive(round, name).map(|()| Default::default()))?;
+        self.announce();
+        Ok(())
     }
 
     fn turn_off(&mut self, at: usize) {

@@ -43,8 +43,10 @@ fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
     lab.use_ticket(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
+    lab.turn_off(HUB);
     lab.hide_all_since(&past);
     lab.recover_without_bob(1)?;
+    lab.waive("seq2")?;
     lab.expect_taken_in_the_end(1, key)
 }
 
