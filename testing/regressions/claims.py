@@ -18,7 +18,7 @@ def read_invitation(text):
 
 def ask(rig, identity, host, appointment, question):
     """Returns the answer of the coordinator on that worker."""
-    host = from_text((rig.addresses.get(host) or address_of(rig, host)))
+    host = from_text(rig.addresses.get(host) or address_of(rig, host))
     call = [random.getrandbits(64), appointment, question]
     with link.dial([f"--relay={rig.urls[0]}"], identity) as line:
         session = Session(identity, host, line.look_up(host)[1])
