@@ -21,7 +21,7 @@ def case_replayed_answers_renew_nothing():
         censor.is_lying = TRIGGER
         restart_later(rig, "seq", 71)
         need(runs_or_waits(rig, "seq", "ada", "early") == TRIGGER, "set-up: only the lie should let Ada run")
-        need(censor.replays and censor.delivered or not TRIGGER, "set-up: nothing was replayed")
+        need((censor.replays and censor.delivered) or not TRIGGER, "set-up: nothing was replayed")
         rig.job("run", "seq", *FC1[:-1], "6s", user="ada")
         restart_later(rig, "seq", 73)
         need(not runs_or_waits(rig, "seq", "ada", "late"), "Ada started a job 73 hours after she was revoked")
