@@ -29,8 +29,10 @@ fn an_upload_waits_until_the_log_has_its_senders_workers() {
 #[test]
 fn a_ticket_that_an_uploader_has_seen_used_is_awaited_and_handed_over() {
     let mut census = Census::new();
-    let Answer::Done(done) = census.upload(WITHDRAWN, None) else { panic!() };
-    assert_eq!(done.delay, Some(Delay::Uploads(vec!["pcr".into()])));
+    census.upload(WITHDRAWN, None);
+    census.view.admins.insert(WORKER);
+    let Answer::Status(status) = census.call(Question::Status) else { panic!() };
+    assert_eq!(status.delay, Some(Delay::Uploads(vec!["pcr".into()])));
 
     let view = &mut census.view;
     (view.origin, view.appointment, view.address) =
