@@ -41,6 +41,7 @@ Weights spread logs, and logs differ in size, so a disk can fill all the same. T
 A log that is a fifth of a disk would cross any fixed gap between leaving and returning. So a move is judged by the fills
 after it, for which mirrors report what they hold of each worker. A node announces its fill in steps of 2%, since every
 worker is sent the list. The first build compared whole lists for the [all-clear](all-clear.md), which then never came.
+It also let a log return to the emptiest known disk. The simulator gave only the full one a size, and the log moved for ever.
 
 ## A dark zone
 

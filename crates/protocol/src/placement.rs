@@ -215,7 +215,7 @@ impl<H: FnMut(Address) -> Health> Search<'_, H> {
             // The log would not have to come back for want of room.
             Cause::Outranked => {
                 old.is_some_and(|old| ranking.prefers(new, old))
-                    && (new.is_roomy(bytes) || new.fill(bytes) < fill + RELIEF / 2.0)
+                    && new.fill(bytes) < ROOMY.max(fill + RELIEF / 2.0)
             }
         };
         let newcomer = self.spare(&set, |new| {

@@ -166,3 +166,14 @@ fn the_fuller_a_disk_the_more_logs_leave_it_but_not_for_one_as_full() {
     let counts: [usize; 4] = [leaving(79, 10), leaving(85, 10), leaving(95, 10), leaving(95, 90)];
     assert!(matches!(counts, [0, 70..130, 270..330, 0]), "{counts:?}");
 }
+
+#[test]
+fn a_log_does_not_return_to_a_full_disk_from_one_of_unknown_size() {
+    let mut list = cluster("----", &[100]);
+    list.iter_mut().for_each(|node| node.space = None);
+    list[0].space = Some(Space { size: 100, used: 100 });
+    let all = mirrors(&list);
+    for number in 0..20 {
+        assert!(!settle(number, &list, all[..3].into()).0.contains(&all[0]));
+    }
+}
