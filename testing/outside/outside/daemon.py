@@ -60,8 +60,16 @@ class Daemon:
 
     @contextmanager
     def paused(self) -> Iterator[None]:
-        self.process.send_signal(signal.SIGSTOP)
+        # Its other threads run on until the one that got the signal has had a turn.
+        def has_stopped() -> bool:
+            self.process.send_signal(signal.SIGSTOP)
+            with suppress(ChildProcessError):
+                states = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+                return os.waitid(os.P_PID, self.process.pid, states) is not None
+            return True
+
         try:
+            until("a daemon to freeze", has_stopped, step=0.001)
             yield
         finally:
             self.process.send_signal(signal.SIGCONT)
