@@ -15,7 +15,8 @@ either if those rules forget it. A worker that appends to the mirror lifts both 
 forgotten, as they already did after reboots. Restarts in turn cost nothing.
 
 **Frozen nodes, and a lab's own mirrors.** Neither passes through a node's start. So a mirror that has restarted, logged in or thawed
-also needs the word of every member, or of one that has stayed.
+also needs the word of every member, or of one that has stayed. The first version sought that word 250 ms after a login. The outside check
+restarted two nodes and killed the third in less, and the two then served nothing. A mirror now asks at once, and again when a member first asks it.
 
 **Tests.** `testing/regressions/promises/*-serve-a-replaced-outcome.py`, and the simulator's `scripted/forgotten.rs`.
 

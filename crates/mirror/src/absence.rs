@@ -12,6 +12,8 @@ const FROZEN_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Absence {
     workers: BTreeSet<Address>,
+    /// Those that another mirror has asked about since.
+    asked: BTreeSet<Address>,
     /// The last timer that was found late.
     missed: Option<Duration>,
 }
@@ -24,6 +26,12 @@ impl Absence {
 
     pub fn handle_return(&mut self, workers: impl IntoIterator<Item = Address>) {
         self.workers = workers.into_iter().collect();
+        self.asked.clear();
+    }
+
+    /// Only once, or two mirrors that were both away would keep asking each other.
+    pub fn is_first_question(&mut self, worker: Address) -> bool {
+        self.workers.contains(&worker) && self.asked.insert(worker)
     }
 
     /// That worker, or its other members, have shown that it still has this mirror.

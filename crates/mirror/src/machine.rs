@@ -147,7 +147,7 @@ impl<D: Disk> Mirror<D> {
         }
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
-        self.audits.handle_link(event, now.tick);
+        self.audits.handle_link(event);
         self.audit(now)?;
         self.serve_checked(now)
     }

@@ -17,8 +17,6 @@ use std::{collections::BTreeSet, time::Duration};
 const BATCH: usize = 256;
 /// Longer than a check lasts.
 const FIRST_PAUSE: Duration = Duration::from_secs(6);
-/// A node that has just started has no links to its peers yet.
-const AFTER_LOGIN: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -31,16 +29,12 @@ pub(super) struct Audits {
     due_at: Option<Duration>,
     /// How many nodes the relay last listed as up.
     nodes_up: usize,
-    logged_in_at: Duration,
 }
 
 impl Audits {
-    pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+    pub fn handle_link(&mut self, event: &LinkEvent) {
         let is_hopeful = match event {
-            LinkEvent::Up => {
-                self.logged_in_at = now;
-                true
-            }
+            LinkEvent::Up => true,
             LinkEvent::Mirrors(list) => {
                 let up = list.iter().filter(|node| node.up).count();
                 std::mem::replace(&mut self.nodes_up, up) < up
@@ -77,6 +71,14 @@ impl<D: Disk> Mirror<D> {
         self.absence.unsettled().contains(&worker)
     }
 
+    /// A member that asks about a worker is within reach now, and may be gone by the next pass.
+    pub(super) fn audit_on_question(&mut self, worker: Address, now: Now) -> Result<(), Error> {
+        match self.absence.is_first_question(worker) {
+            true => self.handle_read(Read::Audit(worker), now),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn note_return(&mut self) {
         self.absence.handle_return(self.store.index.workers.keys().copied());
         // Their answers may be older than the absence.
@@ -97,8 +99,7 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn audit(&mut self, now: Now) -> Result<(), Error> {
         let audits = &mut self.audits;
         let unsettled = self.absence.unsettled();
-        let can_settle = !unsettled.is_empty() && now.tick >= audits.logged_in_at + AFTER_LOGIN;
-        let is_idle = audits.unproven.is_empty() && !can_settle;
+        let is_idle = audits.unproven.is_empty() && unsettled.is_empty();
         if is_idle || audits.due_at.is_none_or(|at| now.tick < at) {
             return Ok(());
         }

@@ -37,7 +37,12 @@ impl<D: Disk> Mirror<D> {
             }
             Ok(Envelope::Copies) => return self.handle_copies(&delivery.data, now),
             Ok(Envelope::Leave) => return self.handle_leave(delivery, now),
-            Ok(Envelope::Policy(message)) => return self.handle_policy(*message, &delivery.data),
+            Ok(Envelope::Policy(message)) => {
+                if let sealrun_protocol::policy::Message::Question(question) = &*message {
+                    self.audit_on_question(question.worker, now)?;
+                }
+                return self.handle_policy(*message, &delivery.data);
+            }
             Ok(Envelope::FleetQuery(number)) if let Ok(query) = codec::decode(&delivery.data) => {
                 self.registers.handle_query(query, (delivery.from, number), now);
                 return self.advance_registers(now);

@@ -349,15 +349,27 @@ fn an_earlier_word_does_not_answer_a_later_read() {
     assert_eq!(cluster.run(2), []);
 }
 
+/// Their own first questions were lost, as before a restarted node has its links.
+#[test]
+fn mirrors_that_were_away_settle_with_a_member_that_asks_them() {
+    let mut cluster = Cluster::new();
+    for node in [0, 1] {
+        cluster.deliver(node, LinkEvent::Up);
+        while cluster.rigs[node].mirror.poll_command().is_some() {}
+    }
+    cluster.search(2, 1);
+    let served = cluster.run(2).len();
+    cluster.up.retain(|&node| node != 2);
+    cluster.search(0, 1);
+    assert_eq!([served, cluster.run(0).len()], [2, 2], "the deposit, and the end of the search");
+}
+
 #[test]
 fn mirrors_say_nothing_to_each_other_unless_there_is_something_to_serve() {
     let to_mirrors =
         |it: &Datagram| matches!(Envelope::decode(&it.to[0].1), Ok(Envelope::Policy(_)));
     let mut cluster = Cluster::new();
     cluster.deliver(2, LinkEvent::Up);
-    let rig = &mut cluster.rigs[2];
-    rig.now.tick += Duration::from_secs(1);
-    rig.mirror.handle_timeout(rig.now).unwrap();
     cluster.run(2);
     // A login costs a question to each other member, and its answer.
     assert_eq!(cluster.datagrams.drain(..).filter(to_mirrors).count(), 4);
