@@ -105,6 +105,8 @@ struct Entry {
     is_input: bool,
     /// It is a job's input, even if an earlier run of the worker took the upload.
     feeds_job: bool,
+    /// It has lacked pieces since its last unpacking began.
+    was_incomplete: bool,
     /// It is an upload that has been stopped.
     parked: bool,
     /// Jobs that await `Kept` or `Lost`.
@@ -366,6 +368,7 @@ impl Manager {
             upload: false,
             is_input: false,
             feeds_job: false,
+            was_incomplete: false,
             parked: false,
             waiting: Vec::new(),
             unpacks: Vec::new(),

@@ -27,6 +27,7 @@ impl Manager {
             return;
         }
         let (is_whole, now) = (entry.is_whole(), self.now);
+        entry.was_incomplete = !is_whole || entry.was_incomplete && entry.unpacks.is_empty();
         if is_whole {
             (entry.upload, entry.missed_at) = (false, None);
             self.returning.remove(&id);
@@ -175,7 +176,7 @@ impl Manager {
             // Reading it has shown damage, so this waits for the repair.
             Ok(false)
                 if unpack.copy().is_none()
-                    && unpack.payload.blob().is_some_and(|blob| self.lacks(blob.id)) =>
+                    && unpack.payload.blob().is_some_and(|blob| self.has_lacked(blob.id)) =>
             {
                 self.handle_call(Call::Unpack(unpack));
             }
@@ -187,8 +188,9 @@ impl Manager {
         }
     }
 
-    fn lacks(&self, id: BlobId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| !entry.is_whole())
+    /// The repair may be over before the failed unpacking has cleared its folder.
+    fn has_lacked(&self, id: BlobId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.was_incomplete || !entry.is_whole())
     }
 
     pub(super) fn stop_filling(&mut self, id: BlobId) {
