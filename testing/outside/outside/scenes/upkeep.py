@@ -87,7 +87,8 @@ def one_mirror(rig: Rig) -> None:
 
     def is_level() -> bool:
         status = worker.status()
-        address = (rig.relays[0].folder / "mirror" / "address").read_text().strip()
+        file = rig.relays[0].folder / "mirror" / "address"
+        address = file.read_text().strip() if file.exists() else None
         mirrors = [(m["address"], m["state"], m["lag"]) for m in status.get("journal", {}).get("mirrors", [])]
         return mirrors == [(address, "answering", 0)] and not status["short_of_copies"]
 
