@@ -289,7 +289,8 @@ impl Job {
 
     fn settle(&mut self, book: &Book, entry: &Entry, wall_ms: u64) {
         let Some(said) = &entry.last_word else { return };
-        match said.whole().verdict {
+        // A result that cannot be read is left unlisted.
+        match said.whole().unwrap_or_else(|_| said.statement.clone()).verdict {
             Verdict::Ended(outcome) => {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
@@ -307,7 +308,7 @@ impl Job {
                 match outcome.output {
                     _ if entry.deleted => {}
                     Some(Payload::Inline(bytes)) => {
-                        self.result_bytes = Some(bytes.len() as u64);
+                        self.result_bytes = Some(said.inline_bytes);
                         if let Ok(all) = Inline::read(&bytes) {
                             self.show_output([Some(all.stdout), Some(all.stderr)], &all.files);
                         }

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Home, Job, Result,
-    core::{Book, Fact, Record},
+    core::{Book, Fact, Held, Record},
     listing,
 };
 use minicbor::{Decode, Encode};
@@ -64,7 +64,7 @@ impl Proof {
         let listing = saved.as_ref().and_then(|saved| listing::checked(self.job, saved));
         require(listing.is_some() == saved.is_some(), "its listing is damaged")?;
         if let Some(dir) = dir {
-            let payload = book.job(self.job).and_then(|entry| entry.result());
+            let payload = book.job(self.job).map_or(Ok(None), |entry| entry.result())?;
             match (payload.ok_or_else(|| bad("it lists no files to check"))?, listing) {
                 (Payload::Blob(blob), Some(names)) => archive::verify_listed(&blob, names, dir)?,
                 (payload, _) => archive::verify(&payload, dir)?,
@@ -74,19 +74,20 @@ impl Proof {
     }
 
     /// Of what a book has. `user` is its own user's key.
-    pub fn of(book: &Book, job: JobId, user: KeyProof) -> Option<Self> {
-        let (job, entry) = book.answering(job)?;
-        let request = entry.request.as_ref();
-        Some(Self {
+    pub fn of(book: &Book, job: JobId, user: KeyProof) -> Result<Self> {
+        let (job, entry) = book.answering(job).ok_or(Error::NotOver(job))?;
+        let (request, worker) = (entry.request.as_ref(), book.worker(entry.worker));
+        let text = |held: Option<&Held>| held.map(|it| it.get().map(|it| encode(&*it))).transpose();
+        Ok(Self {
             format: FORMAT.into(),
             job,
             worker: entry.worker,
-            worker_key: encode(&book.worker(entry.worker)?.keys.proof()),
+            worker_key: encode(&worker.ok_or(Error::NotOver(job))?.keys.proof()),
             user_key: request.filter(|(r, _)| r.user == user.address()).map(|_| encode(&user)),
-            request: request.map(|(_, signed)| encode(signed)),
-            receipt: entry.receipt.as_ref().map(|said| encode(&said.signed)),
-            outcome: entry.last_word.as_ref().map(|said| encode(&said.signed)),
-            contradiction: entry.contradiction.as_ref().map(encode),
+            request: text(request.map(|(_, signed)| signed))?,
+            receipt: text(entry.receipt.as_ref().map(|said| &said.signed))?,
+            outcome: text(entry.last_word.as_ref().map(|said| &said.signed))?,
+            contradiction: text(entry.contradiction.as_deref())?,
             listing: None,
         })
     }

@@ -196,7 +196,7 @@ impl Client {
         let user = self.home().identity().proof();
         let proof = self.with_jobs(vec![id], move |state| Proof::of(state.core.book(), id, user));
         let is_signed = |proof: &Proof| proof.receipt.is_some() || proof.outcome.is_some();
-        let proof = proof.await?.filter(is_signed).ok_or(Error::NotOver(id))?;
+        let proof = Some(proof.await??).filter(is_signed).ok_or(Error::NotOver(id))?;
         let home = self.home().clone();
         Ok(sealrun_storage::on_thread(move || proof.with_listing(&home)).await)
     }
@@ -205,10 +205,10 @@ impl Client {
     pub async fn ask_again(&self, id: JobId) -> Result<(Statement, Signed)> {
         let saved = self.with_jobs(vec![id], move |state| {
             let entry = state.core.book().job(id).filter(|entry| entry.made_ms.is_some())?;
-            Some((entry.worker, entry.request.as_ref()?.1.clone()))
+            Some((entry.worker, entry.request.as_ref()?.1.get().map(|it| it.into_owned())))
         });
         let (worker, request) = saved.await?.ok_or(Error::NotOurs(id))?;
-        match self.query(worker, ClientMessage::Submit(request)).await {
+        match self.query(worker, ClientMessage::Submit(request?)).await {
             WorkerMessage::Statement(signed) => {
                 Ok((codec::decode(&signed.body).expect("verified"), signed))
             }
@@ -245,7 +245,8 @@ impl Client {
 
     fn lapsed_request(&self, job: JobId) -> Option<Signed> {
         let state = self.state();
-        state.core.book().lapsed_request(state.core.book().job(job)?).cloned()
+        let book = state.core.book();
+        Some(book.lapsed_request(book.job(job)?)?.if_readable()?.into_owned())
     }
 
     /// A job that was found by its key comes without its request.

@@ -220,7 +220,7 @@ impl<F: FnMut(Stream, &[u8]) -> io::Result<()>> Tail<F> {
 /// The usual case, which needs no view of the job.
 fn small_result(state: &State, id: JobId) -> Option<Vec<u8>> {
     let entry = state.core.book().job(id)?;
-    match entry.result().filter(|_| entry.contradiction.is_none() && !entry.deleted)? {
+    match entry.result().ok()?.filter(|_| entry.contradiction.is_none() && !entry.deleted)? {
         Payload::Inline(bytes) => Some(bytes),
         Payload::Blob(_) => None,
     }

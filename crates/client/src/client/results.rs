@@ -2,7 +2,7 @@
 
 use super::{Client, State, updates::Goal};
 use crate::{
-    Error, Job, Progress, Result, Saved, error::At, job::MAX_TEXT_BYTES, listing,
+    Error, Job, Progress, Result, Saved, core::Entry, error::At, job::MAX_TEXT_BYTES, listing,
     transfers::Sources,
 };
 use sealrun_archive::Inline;
@@ -165,8 +165,10 @@ impl Client {
     /// The result of a job that is over, if it can still be had.
     pub(super) async fn result(&self, job: &Job) -> Result<Option<Payload>> {
         let (id, worker) = (job.job, job.worker_address);
-        let result = self.with_jobs(vec![id], move |state| state.core.book().job(id)?.result());
-        match result.await? {
+        let result = self.with_jobs(vec![id], move |state| {
+            state.core.book().job(id).map_or(Ok(None), Entry::result)
+        });
+        match result.await?? {
             _ if job.contradiction => Err(Error::Contradiction(id)),
             _ if job.deleted => Err(Error::Deleted(id)),
             None if job.lost => Err(Error::Lost(id)),

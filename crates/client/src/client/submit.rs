@@ -63,6 +63,8 @@ pub struct Spec {
 pub struct Rehearsal {
     /// What it would upload apart from its request.
     pub upload_bytes: u64,
+    /// The inputs that its request would hold.
+    pub inline_bytes: u64,
     /// The parameters that name another of the jobs, with its index. See [`Spec::name_source`].
     pub sources: Vec<(String, usize)>,
 }
@@ -222,7 +224,7 @@ impl Client {
                 (_, bytes) = scan(files).await.map_err(Error::at_index(index))?;
             }
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
-            found.push(Rehearsal { upload_bytes, sources });
+            found.push(Rehearsal { upload_bytes, inline_bytes: bytes - upload_bytes, sources });
             // Without their inputs, jobs that differ may look the same, and a left one like other work.
             let lacks_inputs = bytes > 0 || !urls.is_empty();
             let again = draft.again || lacks_inputs && draft.key.is_none();

@@ -147,7 +147,7 @@ async fn submissions_side_by_side_share_a_signature_but_no_error() {
         let state = client.state();
         let (request, signed) = state.core.book().job(*job).unwrap().request.as_ref().unwrap();
         assert_eq!(request.params["n"], number.to_string());
-        signatures.insert(signed.signature.0);
+        signatures.insert(signed.get().unwrap().signature.0);
     }
     assert!(signatures.len() < 100);
 
@@ -241,7 +241,8 @@ async fn a_late_deposit_does_not_hide_that_a_job_in_history_was_made_here() {
     let spec = |number| Spec { intent: Some([number; 32]), ..Spec::new("lab", "t") };
     let job = client.submit(spec(0)).await.unwrap();
     finish(&client, job).await;
-    let told = Vec::from_iter(client.state().core.book().records_of(job).skip(1));
+    let told =
+        Vec::from_iter(client.state().core.book().records_of(job).unwrap().into_iter().skip(1));
     for number in 1..10 {
         finish(&client, client.submit(spec(number)).await.unwrap()).await;
     }

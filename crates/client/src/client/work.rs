@@ -146,7 +146,8 @@ impl Transaction<'_> {
         let (state, mut workers) = (self.state(), Book::default());
         let book = state.core.book();
         book.worker_records().into_iter().for_each(|record| workers.apply(record));
-        let live = Vec::from_iter(book.jobs().iter().flat_map(|(job, _)| book.records_of(*job)));
+        let live = book.jobs().into_iter().map(|(job, _)| book.records_of(job));
+        let live = live.collect::<Result<Vec<_>>>()?.concat();
         drop(state);
         let (mut keys, mut seen) = (HashMap::new(), HashSet::new());
         let (mut groups, mut last_ms) = (Vec::<Vec<_>>::new(), None);

@@ -1,12 +1,12 @@
 //! All that a client knows: a pure function of the records that it has applied.
 
 use super::{
-    Entry, Fact, Hint, Record, Said,
+    Entry, Fact, Held, Hint, Record, Said,
     record::{filing_tags, likeness_tag, stem_tag, work_tag},
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
-    job::{Request, Statement, Verdict},
+    job::{Payload, Request, Statement, Verdict},
     job_key::{Case, alike, form},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
@@ -219,7 +219,7 @@ impl Book {
 
     /// The request of an open job from elsewhere that the worker calls missing, if it can no longer
     /// be accepted. Sending it starts nothing, and brings a statement if the job was dropped.
-    pub fn lapsed_request<'a>(&self, entry: &'a Entry) -> Option<&'a Signed> {
+    pub fn lapsed_request<'a>(&self, entry: &'a Entry) -> Option<&'a Held> {
         let (request, signed) = entry.request.as_ref().filter(|_| entry.is_from_elsewhere())?;
         let card = self.worker(entry.worker)?.card.as_ref()?;
         let has_lapsed = card.time_ms >= request.deadline_ms || card.epoch != request.epoch;
@@ -227,9 +227,9 @@ impl Book {
     }
 
     /// Records that rebuild one job.
-    pub fn records_of(&self, job: JobId) -> impl Iterator<Item = Record> + use<> {
-        let facts = self.job(job).map(Entry::facts).unwrap_or_default();
-        facts.into_iter().map(move |fact| Record::Job(job, fact))
+    pub fn records_of(&self, job: JobId) -> crate::Result<Vec<Record>> {
+        let facts = self.job(job).map_or(Ok(Vec::new()), Entry::facts)?;
+        Ok(facts.into_iter().map(|fact| Record::Job(job, fact)).collect())
     }
 
     /// Records that rebuild the workers.
@@ -375,11 +375,15 @@ impl Book {
     }
 
     fn add_request(&mut self, job: JobId, signed: Signed) -> Option<&mut Entry> {
-        let request: Request = codec::decode(&signed.body).ok()?;
+        let mut request: Request = codec::decode(&signed.body).ok()?;
+        if let Some(inputs @ Payload::Inline(_)) = &mut request.inputs {
+            request.plain_inputs.get_or_insert_with(|| [inputs.content(); 2]);
+            *inputs = Payload::Inline(Vec::new());
+        }
         let order = self.entry(job, request.worker, request.key.clone()).order;
         self.tagged.insert((work_tag(&request), order, job));
         let entry = self.job_mut(job)?;
-        entry.request = Some((request, signed));
+        entry.request = Some((request, signed.into()));
         Some(entry)
     }
 

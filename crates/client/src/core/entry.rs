@@ -1,28 +1,30 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Fact, NotLeft, left::Standing};
+use super::{Fact, Held, NotLeft, Stored, left::Standing};
+use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, KeyScope, KeyStatus, Payload, Request, Statement, Summary, Verdict},
     message::Wait,
     signed::Signed,
 };
-use std::{collections::BTreeSet, sync::OnceLock};
+use std::{borrow::Cow, collections::BTreeSet};
 
 #[derive(Debug, Default)]
 pub struct Entry {
     pub worker: Address,
     pub key: Option<String>,
-    pub request: Option<(Request, Signed)>,
+    /// Inline inputs are left empty in the first, whose digests still count them.
+    pub request: Option<(Request, Held)>,
     /// This machine's clock when the request was made here. `None` for one made elsewhere.
     pub made_ms: Option<u64>,
     pub receipt: Option<Said>,
     /// The statement that settles the job.
     pub last_word: Option<Said>,
     /// A later statement that the worker no longer has the result.
-    pub dropped: Option<Signed>,
+    pub dropped: Option<Box<Said>>,
     /// A validly signed statement that cannot be true together with the others.
-    pub contradiction: Option<Signed>,
+    pub contradiction: Option<Box<Held>>,
     pub cancel: bool,
     pub running: bool,
     pub shown: bool,
@@ -59,10 +61,10 @@ pub struct Entry {
 /// A verified statement.
 #[derive(Debug)]
 pub struct Said {
-    pub signed: Signed,
+    pub signed: Held,
     /// An inline result is left empty here, so that it is held only once. See [`Said::whole`].
     pub statement: Statement,
-    digest: OnceLock<Hash>,
+    pub inline_bytes: u64,
 }
 
 /// The worker's latest unsigned word on a job. It settles nothing, and is not saved.
@@ -124,11 +126,11 @@ impl Entry {
     }
 
     /// The result, small or large.
-    pub fn result(&self) -> Option<Payload> {
-        match self.last_word.as_ref()?.whole().verdict {
-            Verdict::Ended(outcome) => outcome.output,
+    pub fn result(&self) -> Result<Option<Payload>> {
+        Ok(match self.last_word.as_ref().map(Said::whole).transpose()? {
+            Some(Statement { verdict: Verdict::Ended(outcome), .. }) => outcome.output,
             _ => None,
-        }
+        })
     }
 
     /// Whether the worker has said that it lacks the request, or cannot take it at present.
@@ -193,18 +195,19 @@ impl Entry {
 
     pub(super) fn add(&mut self, mut statement: Statement, signed: Signed) {
         let fit = self.fit(&statement, &signed);
+        let mut inline_bytes = 0;
         if let Verdict::Ended(outcome) = &mut statement.verdict
             && let Some(Payload::Inline(bytes)) = &mut outcome.output
         {
-            *bytes = Vec::new();
+            inline_bytes = std::mem::take(bytes).len() as u64;
         }
-        let digest = OnceLock::new();
+        let said = Said { signed: signed.into(), statement, inline_bytes };
         match fit {
             Fit::Stale => return,
-            Fit::Receipt => self.receipt = Some(Said { signed, statement, digest }),
-            Fit::LastWord => self.last_word = Some(Said { signed, statement, digest }),
-            Fit::Dropped => self.dropped = Some(signed),
-            Fit::Contradiction => self.contradiction = Some(signed),
+            Fit::Receipt => self.receipt = Some(said),
+            Fit::LastWord => self.last_word = Some(said),
+            Fit::Dropped => self.dropped = Some(said.into()),
+            Fit::Contradiction => self.contradiction = Some(said.signed.into()),
         }
         self.hint.take_if(|hint| {
             fit != Fit::Receipt || !matches!(hint, Hint::Queued(_) | Hint::Suspended)
@@ -212,9 +215,16 @@ impl Entry {
         self.waiting.take_if(|_| self.hint.is_none());
     }
 
+    pub(super) fn note_stored(&mut self, stored: &Stored) {
+        let request = self.request.as_mut().map(|(_, signed)| signed);
+        let outcome = self.last_word.as_mut().map(|said| &mut said.signed);
+        request.into_iter().chain(outcome).for_each(|held| held.note_stored(stored));
+    }
+
     /// Facts that rebuild the entry.
-    pub(super) fn facts(&self) -> Vec<Fact> {
-        let signed = self.request.as_ref().map(|(_, signed)| signed.clone());
+    pub(super) fn facts(&self) -> Result<Vec<Fact>> {
+        let signed =
+            self.request.as_ref().map(|(_, it)| it.get()).transpose()?.map(Cow::into_owned);
         let mut facts = match (signed, self.made_ms) {
             (Some(signed), Some(made_ms)) => {
                 vec![Fact::Request { signed, made_ms, intent: self.intent }]
@@ -241,27 +251,27 @@ impl Entry {
         facts.extend(self.items.iter().copied().map(Fact::Item));
         facts.extend(self.repeats.map(Fact::Repeats));
         facts.extend(self.unseen.filter(|_| !self.seen).map(Fact::Unseen));
-        facts.extend(self.statements().cloned().map(Fact::Statement));
-        facts
+        for held in self.statements() {
+            facts.push(Fact::Statement(held.get()?.into_owned()));
+        }
+        Ok(facts)
     }
 
     /// Whether the worker has said that every copy of the result was lost.
     pub fn is_lost(&self) -> bool {
-        let dropped =
-            self.dropped.as_ref().and_then(|it| codec::decode::<Statement>(&it.body).ok());
-        let verdict = dropped.as_ref().map(|it| &it.verdict).or(self.verdict());
+        let verdict = self.dropped.as_ref().map(|it| &it.statement.verdict).or(self.verdict());
         matches!(verdict, Some(Verdict::Expired(it)) if it.lost == Some(true)) && !self.deleted
     }
 
     /// Roughly the size of its records.
     pub fn saved_bytes(&self) -> usize {
         let all = self.statements().chain(self.request.as_ref().map(|(_, signed)| signed));
-        all.map(|signed| signed.body.len() + 34 * signed.path.len() + 128).sum()
+        all.map(Held::saved_bytes).sum()
     }
 
-    fn statements(&self) -> impl Iterator<Item = &Signed> {
-        let said = self.receipt.iter().chain(&self.last_word).map(|said| &said.signed);
-        said.chain(&self.dropped).chain(&self.contradiction)
+    fn statements(&self) -> impl Iterator<Item = &Held> {
+        let said = self.receipt.iter().chain(&self.last_word).chain(self.dropped.as_deref());
+        said.map(|said| &said.signed).chain(self.contradiction.as_deref())
     }
 
     fn fit(&self, statement: &Statement, signed: &Signed) -> Fit {
@@ -270,7 +280,7 @@ impl Entry {
         let contradiction = unless(self.contradiction.is_some(), Fit::Contradiction);
         let dropped = unless(self.dropped.is_some(), Fit::Dropped);
         let digest = || self.last_word.as_ref().map(Said::digest);
-        let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed == *signed);
+        let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed.is(signed));
         match (self.verdict(), &statement.verdict) {
             (
                 Some(Refused(..) | Alias(_) | Conflict(..) | Held(_) | Claimed(..)),
@@ -303,11 +313,11 @@ fn is_one_outcome(one: Summary, other: Summary) -> bool {
 
 impl Said {
     pub fn digest(&self) -> Hash {
-        *self.digest.get_or_init(|| self.signed.digest())
+        self.signed.digest()
     }
 
     /// The statement with its inline result.
-    pub fn whole(&self) -> Statement {
-        codec::decode(&self.signed.body).expect("it was decoded before")
+    pub fn whole(&self) -> Result<Statement> {
+        Ok(codec::decode(&self.signed.get()?.body).expect("it was decoded before"))
     }
 }

@@ -20,6 +20,7 @@ mod cards;
 mod clock;
 mod custody;
 mod entry;
+mod held;
 mod incoming;
 mod keys;
 mod left;
@@ -41,6 +42,7 @@ pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
 pub use custody::{Handed, InputUse};
 pub use entry::{Delay, Entry, Hint, Said};
+pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
@@ -307,6 +309,13 @@ impl Core {
         names.into_keys().for_each(|name| self.book.apply(Record::Name(name, None)));
     }
 
+    /// The home has these large objects, so they need not stay in memory.
+    pub fn note_stored(&mut self, all: Vec<(JobId, Stored)>) {
+        for (job, stored) in all {
+            self.book.job_mut(job).into_iter().for_each(|entry| entry.note_stored(&stored));
+        }
+    }
+
     /// All the job's records in history have been applied.
     pub fn note_recalled(&mut self, job: JobId) {
         self.book.job_mut(job).into_iter().for_each(|entry| entry.recalled = true);
@@ -545,7 +554,9 @@ impl Core {
             self.commands.push_back(LinkCommand::Send(Datagram::new(Route::control(worker), head)));
             let Some(observer) = observer else { continue };
             for &(job, cancel) in &batch.requests {
-                if let Some((_, request)) = self.book.job(job).and_then(|e| e.request.as_ref()) {
+                if let Some(request) =
+                    &self.book.job(job).and_then(|it| it.request.as_ref()?.1.if_readable())
+                {
                     observer.observe(Observed::Sent { worker, job, request, cancel });
                 }
             }

@@ -470,9 +470,12 @@ impl Peer {
             let signed = own.map(|(_, signed)| signed).filter(|_| unrecorded && may_send);
             let lapsed = book.lapsed_request(entry);
             let must_wait = self.blocked || self.unanswered.len() >= self.window;
-            if (last && signed.is_some() && (must_wait || !may_submit()))
-                || !flight.make_room(signed.or(lapsed))
-            {
+            if last && signed.is_some() && (must_wait || !may_submit()) {
+                return;
+            }
+            let [signed, lapsed] = [signed, lapsed].map(|held| held?.if_readable());
+            let (signed, lapsed) = (signed.as_deref(), lapsed.as_deref());
+            if !flight.make_room(signed.or(lapsed)) {
                 return;
             }
             self.due.pop_first();

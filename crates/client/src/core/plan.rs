@@ -347,7 +347,7 @@ impl Core {
     fn respelt(&self, request: &Request) -> Option<JobId> {
         let mut jobs = self.book.keyed(request.worker, request.key.as_ref()?);
         let is_same =
-            |(own, _): &(Request, Signed)| self.is_own(own) && own.content() == request.content();
+            |(own, _): &(Request, _)| self.is_own(own) && own.content() == request.content();
         jobs.find(|(job, entry)| {
             self.book.is_open(*job) && entry.request.as_ref().is_some_and(is_same)
         })

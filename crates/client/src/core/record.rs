@@ -125,6 +125,14 @@ impl Record {
         if let Self::Job(job, _) = self { Some(*job) } else { None }
     }
 
+    pub fn signed(&self) -> Option<&Signed> {
+        use Fact::{Body, Request, Statement};
+        let Self::Job(_, Request { signed, .. } | Body(signed) | Statement(signed)) = self else {
+            return None;
+        };
+        Some(signed)
+    }
+
     /// What the record is looked up by, once it is history.
     pub fn tags(&self) -> Vec<Hash> {
         let Self::Job(job, fact) = self else { return Vec::new() };

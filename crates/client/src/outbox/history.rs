@@ -6,6 +6,7 @@
 use super::{
     Name,
     index::{self, Index, Row, offset, row, tag},
+    large::{Large, locate},
     segment::{HEADER_BYTES, Segment},
 };
 use crate::{
@@ -97,10 +98,22 @@ impl History {
 
     /// The records with a tag in the range, oldest first. A job's ID is a tag of all its records.
     pub fn records(&self, tags: &RangeInclusive<Hash>) -> Result<Vec<Record>> {
-        let records = self.places(tags).into_iter().map(|(number, at)| self.read(number, at));
-        let mut records = records.collect::<Result<Vec<_>>>()?;
-        records.retain(|record| record.tags().iter().any(|tag| tags.contains(tag)));
-        Ok(records)
+        Ok(self.located(tags)?.0)
+    }
+
+    /// The same, and where the large ones are.
+    pub fn located(&self, tags: &RangeInclusive<Hash>) -> Result<(Vec<Record>, Large)> {
+        let (mut records, mut large) = (Vec::new(), Large::new());
+        for (number, at) in self.places(tags) {
+            let record = self.read(number, at)?;
+            // The other tags take far longer to work out.
+            let has_id = record.job().is_some_and(|job| tags.contains(&Hash(job.0)));
+            if has_id || record.tags().iter().any(|tag| tags.contains(tag)) {
+                large.extend(locate(&self.dir, &self.indexes[number].0, at, &record));
+                records.push(record);
+            }
+        }
+        Ok((records, large))
     }
 
     /// All the records of each segment, oldest first.

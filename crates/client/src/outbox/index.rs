@@ -46,10 +46,9 @@ impl Index {
         let earlier = earlier.filter(|it| segment.begins_with(it.extent));
         let earlier = earlier.and_then(|it| Some((it.read_to?, it.rows)));
         let (from, mut rows) = earlier.unwrap_or((HEADER_BYTES, Vec::new()));
-        let scan = segment.scan(from, segment.header()?)?;
-        for (offset, record) in scan.records {
+        let scan = segment.visit(from, segment.header()?, |offset, record| {
             rows.extend(record.tags().iter().map(|tag| row(tag, offset)));
-        }
+        })?;
         // This sort makes use of the part that is in order already.
         rows.sort();
         if from == HEADER_BYTES && segment.extent()? == extent {

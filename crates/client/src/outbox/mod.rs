@@ -9,6 +9,7 @@
 mod contention;
 mod history;
 mod index;
+mod large;
 mod locks;
 mod look;
 mod manifest;
@@ -29,6 +30,7 @@ pub use repair::repair;
 pub use survey::Gains;
 
 use crate::{Error, Result, core::Record, error::At};
+use large::{Large, locate};
 use locks::Locks;
 use name::{Name, Writer};
 use sealrun_protocol::{Hash, JobId};
@@ -74,6 +76,8 @@ pub struct Locked<'a> {
     pub is_held: bool,
     /// Without the lock: what follows `news` and is not synced. It will come again, or be undone.
     pub tail: Vec<Record>,
+    /// Among `news`, and what has been appended.
+    pub large: Large,
     changes: Option<Changes>,
 }
 
@@ -160,7 +164,16 @@ impl Outbox {
 impl<'a> Locked<'a> {
     fn new(outbox: &'a mut Outbox) -> Self {
         let (news, tail, has_gap) = (Vec::new(), Vec::new(), outbox.has_gap);
-        Self { outbox, news, moved: false, has_gap, is_held: true, tail, changes: None }
+        Self {
+            outbox,
+            news,
+            moved: false,
+            has_gap,
+            is_held: true,
+            tail,
+            large: Large::new(),
+            changes: None,
+        }
     }
 
     /// Takes the lock of the newest segment, and reads to its end.
@@ -214,7 +227,12 @@ impl<'a> Locked<'a> {
     /// Syncs if any record is vital. After an error, none of them is in the outbox.
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
         assert!(self.is_held, "only the lock's holder writes");
-        let (bytes, start) = (segment::frames(records), self.outbox.len);
+        let (mut bytes, start, mut large) = (Vec::new(), self.outbox.len, Large::new());
+        for record in records {
+            let at = start + bytes.len() as u64;
+            large.extend(locate(&self.outbox.dir, &self.outbox.name, at, record));
+            segment::frame(record, &mut bytes);
+        }
         let end = start + bytes.len() as u64;
         let Segment { file, path } = &self.outbox.segment;
         let mut saved = file.write(start, &bytes, Access::Cached).at(path);
@@ -231,6 +249,7 @@ impl<'a> Locked<'a> {
         }
         self.outbox.len = end;
         self.outbox.note(records);
+        self.large.extend(large);
         Ok(())
     }
 
@@ -327,7 +346,8 @@ impl<'a> Locked<'a> {
     }
 
     fn take_in(&mut self, records: Vec<(u64, Record)>, end: u64) {
-        let earlier = self.news.len();
+        let (earlier, Outbox { dir, name, .. }) = (self.news.len(), &*self.outbox);
+        self.large.extend(records.iter().filter_map(|(at, it)| locate(dir, name, *at, it)));
         self.news.extend(records.into_iter().map(|(_, record)| record));
         self.outbox.len = end;
         self.outbox.note(&self.news[earlier..]);

@@ -27,6 +27,8 @@ const FRAME_BYTES: usize = 8;
 const USUAL_RECORD_BYTES: usize = 1024;
 /// Enough to hold a job's ID or a signature.
 const MARK_BYTES: u64 = 128;
+/// Room for several of the largest records.
+const SCAN_BYTES: u64 = 8 * MAX_MESSAGE_BYTES as u64;
 
 pub struct Segment {
     pub path: PathBuf,
@@ -108,18 +110,35 @@ impl Segment {
     }
 
     pub fn scan(&self, from: u64, header: Header) -> Result<Scan> {
-        let len = self.file.size().at(&self.path)?;
-        let mut bytes = vec![0; len.checked_sub(from).ok_or_else(|| self.damaged(len))? as usize];
-        self.file.read(from, &mut bytes, Cached).at(&self.path)?;
-        let (mut records, mut end) = (Vec::new(), from);
-        for (place, body) in frames::intact_prefix(&bytes, unframe) {
-            records.push((end, self.decode(body)?));
-            end = from + place.end as u64;
+        let mut records = Vec::new();
+        let scan = self.visit(from, header, |at, record| records.push((at, record)))?;
+        Ok(Scan { records, ..scan })
+    }
+
+    /// A scan that hands each record over, and keeps none.
+    pub fn visit(
+        &self,
+        from: u64,
+        header: Header,
+        mut take: impl FnMut(u64, Record),
+    ) -> Result<Scan> {
+        let (len, mut end, mut bytes) = (self.file.size().at(&self.path)?, from, Vec::new());
+        loop {
+            let (start, rest) = (end, len.checked_sub(end).ok_or_else(|| self.damaged(len))?);
+            bytes.resize(rest.min(SCAN_BYTES) as usize, 0);
+            self.file.read(start, &mut bytes, Cached).at(&self.path)?;
+            for (place, body) in frames::intact_prefix(&bytes, unframe) {
+                take(end, self.decode(body)?);
+                end = start + place.end as u64;
+            }
+            if end == start || rest <= SCAN_BYTES {
+                break;
+            }
         }
         if end < header.synced {
             return Err(self.damaged(end));
         }
-        Ok(Scan { records, end, is_torn: end < len })
+        Ok(Scan { records: Vec::new(), end, is_torn: end < len })
     }
 
     pub fn read(&self, offset: u64) -> Result<Record> {
@@ -147,6 +166,12 @@ impl Segment {
         }
         let promised = self.header().map_or(0, |header| header.synced);
         Ok((records, lost + promised.saturating_sub(bytes.len() as u64)))
+    }
+
+    /// For a reader whose offsets are those of another file with this name.
+    pub fn replaced(&self) -> Error {
+        let problem = "it was replaced while in use; try again".into();
+        Error::BadFile { path: self.path.clone(), problem }
     }
 
     fn decode(&self, body: &[u8]) -> Result<Record> {
@@ -198,16 +223,18 @@ impl fmt::Display for Extent {
 
 pub fn frames(records: &[Record]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(8192);
-    for record in records {
-        let start = bytes.len();
-        bytes.extend([0; FRAME_BYTES]);
-        bytes.push(codec::VERSION);
-        codec::append(record, &mut bytes);
-        let (frame, body) = bytes[start..].split_at_mut(FRAME_BYTES);
-        frame[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        frame[4..].copy_from_slice(&checksum(body));
-    }
+    records.iter().for_each(|record| frame(record, &mut bytes));
     bytes
+}
+
+pub fn frame(record: &Record, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend([0; FRAME_BYTES]);
+    bytes.push(codec::VERSION);
+    codec::append(record, bytes);
+    let (frame, body) = bytes[start..].split_at_mut(FRAME_BYTES);
+    frame[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    frame[4..].copy_from_slice(&checksum(body));
 }
 
 fn unframe(_offset: usize, bytes: &[u8]) -> Option<(&[u8], usize)> {

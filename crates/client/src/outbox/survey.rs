@@ -161,20 +161,20 @@ impl Changes {
             let (extent, header) = (segment.extent()?, segment.header()?);
             let merged = self.covered.get(name);
             let merged = merged.filter(|it| it.end != End::Torn && segment.begins_with(it.extent));
-            let scan = segment.scan(merged.map_or(HEADER_BYTES, |it| it.extent.size), header)?;
-            segment.sync()?;
+            let from = merged.map_or(HEADER_BYTES, |it| it.extent.size);
             // Earlier releases kept no trace of a name that was removed, so only their last segment
             // says which there are.
             let is_outdated = name.writer.is_none() && Some(name.number) < self.last_unnamed;
             let mut workers = Vec::new();
-            for (at, record) in scan.records {
+            let scan = segment.visit(from, header, |at, record| {
                 let Some(job) = record.job() else {
                     workers.extend((!is_outdated).then_some(record));
-                    continue;
+                    return;
                 };
                 gains.jobs.extend(seen.insert(job).then_some(job));
                 gains.unsynced.extend((at >= header.synced && record.is_vital()).then_some(job));
-            }
+            })?;
+            segment.sync()?;
             gains.workers.extend(Some(workers).filter(|it| !it.is_empty()));
             let end = match scan.end == extent.size {
                 false => End::Torn,

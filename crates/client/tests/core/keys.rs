@@ -96,7 +96,7 @@ fn pending_requests_for_different_work_are_not_chosen_between() {
 fn a_users_own_job_comes_before_a_colleagues() {
     let (mut pair, mut other) = (Pair::new(4), Pair::new(5));
     let theirs = submit(&mut other, 0);
-    let (request, _) = other.core.book().job(theirs).unwrap().request.clone().unwrap();
+    let request = other.core.book().job(theirs).unwrap().request.as_ref().unwrap().0.clone();
     let body = codec::encode(&Request { worker: pair.draft(0).worker, ..request });
     let signed = Signed::batch(&other.user, Label::Request, vec![body]).remove(0);
     let theirs = Request::id(&signed);

@@ -98,6 +98,7 @@ impl Client {
                 entry.request.as_ref().filter(|_| self.made.insert(job))
             {
                 tracing::debug!("a client asks for {job:?}: {request:?}");
+                let signed = &*signed.get().expect("a sound disk");
                 checker.note_request(signed, None, now);
                 self.requests.push(signed.clone());
             }
@@ -180,7 +181,7 @@ impl World {
     /// Shows the checker what the client would show its user.
     pub fn inspect(&mut self, client: usize) {
         for (job, entry) in self.clients[client].book().map(Book::jobs).unwrap_or_default() {
-            self.checker.check_result(job, entry.result());
+            self.checker.check_result(job, entry.result().expect("a sound disk"));
             if entry.contradiction.is_some() {
                 self.checker
                     .fail(Promise::P2, format!("a client saw a contradiction about job {job:?}"));

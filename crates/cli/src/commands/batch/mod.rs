@@ -14,7 +14,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
-use sealrun_client::{Client, Error, JobState, Rehearsal, Spec, Work, Worker};
+use sealrun_client::{
+    Client, Error, JobState, Rehearsal, Spec, Work, Worker, core::MAX_HELD_BYTES,
+};
 use sealrun_protocol::job_key::{Case, fold};
 use sealrun_protocol::{Now, Rng};
 use sealrun_sheet::{
@@ -100,11 +102,15 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let works = works.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     let series = args.series(client, &jobs, &works).await.context("no job was sent")?;
     let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
+    let mut inline_bytes = 0;
     for (index, needs) in found.into_iter().enumerate() {
         let intent = series.intents[index].map(|it| it.0);
         let contents = works[index].map(|it| it.contents[0]);
         let spec = Spec { intent, contents, ..args.spec(&jobs[index]) };
-        if needs.sources.is_empty() && needs.upload_bytes == 0 {
+        inline_bytes += needs.inline_bytes;
+        let fits = inline_bytes <= send::INLINE_BYTES_AT_ONCE
+            || needs.inline_bytes <= MAX_HELD_BYTES as u64;
+        if needs.sources.is_empty() && needs.upload_bytes == 0 && fits {
             at_once.push(index);
             specs.push(spec);
         } else {

@@ -10,7 +10,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::{self, FuturesUnordered, LocalBoxStream};
 use futures_util::{FutureExt, StreamExt};
-use sealrun_client::{Client, Error, Rehearsal, Spec, core::NotLeft};
+use sealrun_client::{
+    Client, Error, Rehearsal, Spec,
+    core::{MAX_HELD_BYTES, NotLeft},
+};
 use sealrun_protocol::JobId;
 use tokio::task::JoinSet;
 
@@ -24,6 +27,8 @@ const WINDOW_ROWS: usize = 112;
 const SEALS_AT_ONCE: usize = 8;
 /// Rows with no upload that wait for the outbox together share a sync and a signature.
 const SENDS_AT_ONCE: usize = 256;
+/// Inputs that travel in their requests are in memory, several times over, until those are saved.
+pub const INLINE_BYTES_AT_ONCE: u64 = 2 << 20;
 
 pub struct Row {
     /// Among the sheet's jobs.
@@ -138,15 +143,14 @@ impl Sender<'_> {
     }
 
     fn begin_rows(&mut self) {
-        for (worker, queue) in &mut self.queues {
+        for queue in self.queues.values_mut() {
             if let Some(why) = queue.refusal {
                 let refused = queue.waiting.drain(..);
                 self.failed.extend(refused.map(|row| (row.index, Err(Error::EarlierNotLeft(why)))));
             }
-            while queue.sending < if worker.is_some() { SEALS_AT_ONCE } else { SENDS_AT_ONCE }
-                && queue.rows < WINDOW_ROWS
+            while queue.rows < WINDOW_ROWS
                 && queue.bytes < queue.window_bytes()
-                && let Some(row) = queue.waiting.pop_front()
+                && let Some(row) = queue.waiting.pop_front_if(|row| queue.sending < row.at_once())
             {
                 let (client, upload) = (self.client.clone(), row.upload());
                 queue.sending += 1;
@@ -229,6 +233,12 @@ impl Queue {
 }
 
 impl Row {
+    /// How many such rows may be on their way into the outbox.
+    fn at_once(&self) -> usize {
+        let bytes = self.needs.upload_bytes + self.needs.inline_bytes;
+        if bytes > MAX_HELD_BYTES as u64 { SEALS_AT_ONCE } else { SENDS_AT_ONCE }
+    }
+
     fn upload(&self) -> Upload {
         (self.needs.upload_bytes > 0).then(|| (self.spec.worker.clone(), self.needs.upload_bytes))
     }

@@ -6,7 +6,7 @@
 use super::{Transaction, rolling::needs_next_start};
 use crate::{
     Result,
-    core::{Book, Record},
+    core::Book,
     outbox::{Gains, Parked},
 };
 use sealrun_protocol::{Hash, JobId};
@@ -29,12 +29,12 @@ impl Transaction<'_> {
             let live = HashSet::<_>::from_iter(book.live(now_ms));
             for (job, _) in book.jobs().into_iter().filter(|(job, _)| merged.insert(*job)) {
                 let core = &mut self.state().core;
-                let known = Vec::from_iter(core.book().records_of(job));
-                let news = || book.records_of(job).filter(|record| !known.contains(record));
+                let (known, all) = (core.book().records_of(job)?, book.records_of(job)?);
+                let news = || all.iter().filter(|record| !known.contains(record)).cloned();
                 if self.outbox.has(job) {
                     carried.extend(news());
                 } else if unsynced.contains(&job) || needs_next_start(&book, job) {
-                    carried.extend(book.records_of(job));
+                    carried.extend(all);
                 } else {
                     parked.extend(live.contains(&job).then(|| Parked::of(&book, job)));
                     if !known.is_empty() {
@@ -62,7 +62,7 @@ impl Transaction<'_> {
 
     /// Of some facts the first counts, and of others the last. This writer's stand either way.
     fn copy_job(&mut self, job: JobId, book: &mut Book) -> Result<()> {
-        let own = Vec::<Record>::from_iter(self.state().core.book().records_of(job));
+        let own = self.state().core.book().records_of(job)?;
         let others = self.history()?.records(&(Hash(job.0)..=Hash(job.0)))?;
         [own.clone(), others, own].into_iter().flatten().for_each(|record| book.apply(record));
         Ok(())

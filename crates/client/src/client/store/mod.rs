@@ -128,6 +128,7 @@ impl<'a> Transaction<'a> {
         self.append(&records)?;
         let mut state = self.state();
         records.into_iter().for_each(|record| state.core.apply(record));
+        state.core.note_stored(mem::take(&mut self.outbox.large));
         Ok(())
     }
 
@@ -236,6 +237,7 @@ impl<'a> Transaction<'a> {
             self.state().lost_news.extend(unsaved.iter().filter_map(Record::job));
             tracing::warn!(%error, "cannot save what workers said; they can be asked again");
         }
+        self.state().core.note_stored(mem::take(&mut self.outbox.large));
         if self.outbox.moved {
             self.leave_old_segment()?;
         }
@@ -275,7 +277,7 @@ impl<'a> Transaction<'a> {
                 && !self.outbox.has(*job)
                 && seen.insert(*job)
             {
-                whole.extend(state.core.book().records_of(*job));
+                whole.extend(state.core.book().records_of(*job)?);
             }
         }
         drop(state);
@@ -292,9 +294,10 @@ impl<'a> Transaction<'a> {
     }
 
     fn read_history(&mut self, job: JobId) -> Result<()> {
-        let records = self.history()?.records(&(Hash(job.0)..=Hash(job.0)))?;
+        let (records, large) = self.history()?.located(&(Hash(job.0)..=Hash(job.0)))?;
         let mut state = self.state();
         records.into_iter().for_each(|record| state.core.apply(record));
+        state.core.note_stored(large);
         state.core.note_recalled(job);
         Ok(())
     }

@@ -112,7 +112,7 @@ impl Transaction<'_> {
             let state = self.state();
             let Some(record) = state.core.plan_collection(job, how) else { continue };
             if !state.lost_news.is_empty() {
-                records.extend(state.core.book().records_of(job));
+                records.extend(state.core.book().records_of(job)?);
             }
             records.push(record);
         }

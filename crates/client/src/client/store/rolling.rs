@@ -3,7 +3,7 @@
 use super::{Transaction, is_whole};
 use crate::{
     Result,
-    core::{Book, Entry, InputUse, Record},
+    core::{Book, Entry, InputUse, MAX_HELD_BYTES, Record},
     outbox::Parked,
 };
 use sealrun_protocol::JobId;
@@ -12,6 +12,8 @@ use std::collections::HashSet;
 /// A segment is left alone below this size. Every command reads the newest one whole.
 pub const ROLL_BYTES: u64 = 256 << 10;
 const WORKER_BYTES: u64 = 2048;
+/// A roll reads the large bodies that it carries, so it waits while there are more.
+const CARRIED_BYTES: u64 = 4 << 20;
 
 impl Transaction<'_> {
     /// Leaves little for the next process to read. Parking any sooner would cost a copy of each job
@@ -63,11 +65,15 @@ impl Transaction<'_> {
             parked.extend(leaving.map(|job| Parked::of(book, job)));
         }
         let worker_bytes = WORKER_BYTES * book.workers().count() as u64;
-        if saved_bytes(book, carried.iter().copied()) + worker_bytes > bytes / 2 {
+        let carried_bytes = saved_bytes(book, carried.iter().copied());
+        let room = CARRIED_BYTES + (carried.len() * MAX_HELD_BYTES) as u64;
+        if carried_bytes + worker_bytes > bytes / 2 || (carried_bytes > room && !self.is_last) {
             return Ok(());
         }
         let mut records = book.worker_records();
-        records.extend(carried.iter().flat_map(|job| book.records_of(*job)));
+        for job in &carried {
+            records.extend(book.records_of(*job)?);
+        }
         sweep(book);
         drop(state);
         self.outbox.roll(&records, &parked)?;

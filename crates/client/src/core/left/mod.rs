@@ -43,6 +43,8 @@ pub enum NotLeft {
     OtherEpoch,
     /// Or from before the user's present grant.
     OtherGrant,
+    /// The request could not be read from the home.
+    Unreadable,
 }
 
 /// The worker may have refused what was left, and the mirrors may have dropped or lost it. So a
@@ -294,16 +296,24 @@ impl Core {
         for job in jobs {
             let entry = self.book.job(job)?;
             let own = entry.request.as_ref().filter(|_| entry.made_ms.is_some());
-            let (wish, lifetime_ms) = match (step, own.filter(|_| entry.receipt.is_none())) {
-                (Step::Cancel, Some((_, signed))) => {
-                    (Wish::Cancel(signed.clone()), MAX_LIFETIME_MS)
+            let own = match own.filter(|_| entry.receipt.is_none()) {
+                Some((request, held)) if let Some(signed) = held.if_readable() => {
+                    Some((request, signed.into_owned()))
                 }
+                Some(_) => {
+                    self.end_step(job, step, Err(NotLeft::Unreadable), now);
+                    continue;
+                }
+                None => None,
+            };
+            let (wish, lifetime_ms) = match (step, own) {
+                (Step::Cancel, Some((_, signed))) => (Wish::Cancel(signed), MAX_LIFETIME_MS),
                 (Step::Cancel, None) => (Wish::CancelId(job), MAX_LIFETIME_MS),
                 (_, None) => continue,
                 (_, Some((request, signed))) => (
                     match step {
                         Step::Announce => Wish::Announce(job, request.deadline_ms),
-                        _ => Wish::Submit(signed.clone()),
+                        _ => Wish::Submit(signed),
                     },
                     self.book.local_ms(worker, request.deadline_ms).saturating_sub(now.wall_ms),
                 ),
@@ -390,6 +400,7 @@ impl NotLeft {
             Self::NotListed => "not_allowed",
             Self::Full(_) | Self::Unconfirmed => "left_quota",
             Self::Expired => "bad_ttl",
+            Self::Unreadable => "bad_file",
         }
     }
 }
@@ -411,6 +422,7 @@ impl std::fmt::Display for NotLeft {
                     "your access was given anew since this machine last reached the worker, so it \
                      would refuse this. Once the worker is on, wait for that refusal, and repeat the command",
                 ),
+                Self::Unreadable => return f.write_str("this home's copy of it cannot be read"),
                 Self::Unconfirmed => return f.write_str("they are too full to confirm that they still have it"),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),

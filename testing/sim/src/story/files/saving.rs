@@ -104,7 +104,7 @@ impl Story {
 
     fn check_proof(&self, job: JobId, dir: &Path, is_untouched: bool) -> Result<(), Violation> {
         let client = &self.world.clients[0];
-        let proof = client.book().and_then(|book| Proof::of(book, job, client.user.proof()));
+        let proof = client.book().and_then(|book| Proof::of(book, job, client.user.proof()).ok());
         let verdict = proof.expect("it has the outcome").verify(Some(dir)).map(drop);
         let what = format!("a folder that is untouched: {is_untouched}, gives {verdict:?}");
         require(verdict.is_ok() == is_untouched, Promise::P5, what)

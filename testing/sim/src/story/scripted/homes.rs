@@ -5,7 +5,8 @@ use crate::{
     story::Story,
     world::{Stop, Who},
 };
-use sealrun_client::core::Draft;
+use sealrun_client::core::{Draft, MAX_HELD_BYTES};
+use sealrun_protocol::job::Payload;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
@@ -37,6 +38,24 @@ fn a_job_that_ended_while_the_disk_was_full_is_not_left_open_in_history() -> Res
         }
         story.world.stop(Who::Client(0), Stop::Kill);
         story.calm()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_large_request_is_sent_from_the_disk() -> Result<(), Violation> {
+    for seed in 0..8 {
+        let mut story = Story::settled(seed)?;
+        story.world.switch_off(Who::Copy(0));
+        let drafts = [1, 2, 3].map(|byte| {
+            let inputs = Some(Payload::Inline(vec![byte; 2 * MAX_HELD_BYTES]));
+            Draft { inputs, ..story.draft("quick") }
+        });
+        let jobs = story.world.submit(0, drafts.into());
+        story.world.stop(Who::Client(0), [Stop::Kill, Stop::PowerLoss][seed as usize % 2]);
+        story.world.switch_on(Who::Copy(0));
+        story.calm()?;
+        assert_eq!(jobs.iter().filter_map(|job| story.world.checker.outcome(*job)).count(), 3);
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use sealrun_client::{
     core::{Book, Core, Draft},
     store::{self, Process, State, Transaction},
 };
-use sealrun_protocol::{JobId, job::Request};
+use sealrun_protocol::{JobId, codec, job::Request};
 use sealrun_storage::{fake::FakeDisk, folder::Access};
 use std::{collections::BTreeMap, sync::Mutex};
 
@@ -67,12 +67,10 @@ impl World {
         let user = self.clients[client].user.address();
         let open = book.jobs().into_iter().filter(|(_, it)| it.is_open() && it.made_ms.is_some());
         let open = open.filter(|(_, it)| !it.cancel).filter_map(|(_, it)| it.request.as_ref());
-        let plain = open.map(|it| &it.0).filter(|it| it.key.is_none() && it.user == user);
-        let Some(Request { worker, action, params, inputs, sources, .. }) =
-            self.dice.any(plain).cloned()
-        else {
-            return;
-        };
+        let plain = open.filter(|(it, _)| it.key.is_none() && it.user == user);
+        let Some((_, signed)) = self.dice.any(plain) else { return };
+        let Request { worker, action, params, inputs, sources, .. } =
+            codec::decode(&signed.get().expect("a sound disk").body).expect("it was made here");
         let draft = Draft { params, inputs, sources, ..Draft::new(worker, action) };
         if self.run_command(client, |it| it.save(vec![draft])).is_ok() {
             self.checker.fail(Promise::P1, "a repeated command made an open job again".into());
@@ -123,7 +121,7 @@ impl World {
     /// It verifies to what happened, and no longer does with another job's outcome.
     fn is_proof_sound(&self, client: usize, book: &Book, job: JobId) -> bool {
         let Client { user, requests, .. } = &self.clients[client];
-        let of = |job| Proof::of(book, job, user.proof()).filter(|it| it.outcome.is_some());
+        let of = |job| Proof::of(book, job, user.proof()).ok().filter(|it| it.outcome.is_some());
         let Some(proof) = of(job) else { return true };
         let other =
             requests.iter().filter_map(|it| of(Request::id(it))).find(|it| it.job != proof.job);

@@ -74,8 +74,9 @@ impl Home {
             }
             for job in reports {
                 let result = checker.outcome(job).and_then(|outcome| outcome.output.as_ref());
-                let is_kept = has(job, &|entry| entry.result().as_ref() == result)
-                    && result.and_then(Payload::blob).is_none();
+                let is_kept =
+                    has(job, &|entry| entry.result().is_ok_and(|it| it.as_ref() == result))
+                        && result.and_then(Payload::blob).is_none();
                 if !is_kept && !self.files.contains(&job) {
                     let what = format!("job {job:?} counts as collected, and has no copy");
                     checker.fail(Promise::P3, what);
