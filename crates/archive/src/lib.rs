@@ -27,7 +27,7 @@ pub use selection::Selection;
 #[cfg(target_os = "linux")]
 pub use source::Source;
 pub use staging::Staging;
-pub use verify::{find_saved, verify, verify_listed};
+pub use verify::{find_saved, refill, verify, verify_listed};
 
 use sealrun_protocol::{Hash, job::Payload, limits::MAX_INLINE_BYTES};
 use std::path::{Path, PathBuf};

@@ -61,6 +61,19 @@ pub fn find_saved(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Saved, Erro
     verify_blob(blob, &root, [placed].into_iter()).map(|_| saved)
 }
 
+/// Puts the contents of an inline archive, of which the listing is intact, back from where it was saved.
+/// The caller must check them.
+pub fn refill(bytes: &mut [u8], dir: &Path) -> Result<Saved, Error> {
+    let root = Folder::open(dir).at(dir)?;
+    let placed = find_placement(Manifest::decode(bytes, bytes.len() as u64)?, &root)?;
+    for Overlap { member, part, .. } in placed.manifest.overlaps(0, bytes.len()) {
+        let path = placed.path(member);
+        let read = root.read(path).and_then(|file| direct::read_at(&file, &mut bytes[part], 0));
+        read.map_err(|_| differs(path))?;
+    }
+    Ok(Saved::at(dir, &placed))
+}
+
 fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
     let placed = find_placement(Manifest::decode(bytes, bytes.len() as u64)?, root)?;
     for Overlap { member, part, .. } in placed.manifest.overlaps(0, bytes.len()) {

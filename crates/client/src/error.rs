@@ -106,6 +106,11 @@ pub enum Error {
     NoResult(JobId),
     #[error("the worker no longer has the result of job {0}: its time there is over")]
     Expired(JobId),
+    #[error(
+        "the result was saved in a folder over 30 days ago, so this home no longer has it, and the \
+         worker has not sent it again"
+    )]
+    NotKept,
     #[error("the result of job {0} was given up, by its user or the worker's owner")]
     Deleted(JobId),
     #[error("the result of job {0} was lost, with the disks of the worker and of its mirrors")]
@@ -198,7 +203,7 @@ impl Error {
                 why.code()
             }
             Self::NoResult(_) => "no_result",
-            Self::Expired(_) => "expired",
+            Self::Expired(_) | Self::NotKept => "expired",
             Self::Deleted(_) => "deleted",
             Self::Lost(_) => "lost",
             Self::NotOurs(_) => "not_ours",

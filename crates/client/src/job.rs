@@ -3,7 +3,7 @@
 use crate::core::{Book, Entry, Hint, Said};
 use sealrun_archive::{self as archive, Inline};
 use sealrun_protocol::{
-    Address, Hash, JobId,
+    Address, Hash, JobId, codec,
     job::{KeyScope, Params, Payload, Reason, Request, State, Verdict},
     limits::RETENTION_MS,
 };
@@ -290,7 +290,8 @@ impl Job {
     fn settle(&mut self, book: &Book, entry: &Entry, wall_ms: u64) {
         let Some(said) = &entry.last_word else { return };
         // A result that cannot be read is left unlisted.
-        match said.whole().unwrap_or_else(|_| said.statement.clone()).verdict {
+        let blank = || codec::decode(&entry.abridged()?.blank()?.body).ok();
+        match said.whole().ok().or_else(blank).unwrap_or_else(|| said.statement.clone()).verdict {
             Verdict::Ended(outcome) => {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
@@ -310,7 +311,12 @@ impl Job {
                     Some(Payload::Inline(bytes)) => {
                         self.result_bytes = Some(said.inline_bytes);
                         if let Ok(all) = Inline::read(&bytes) {
-                            self.show_output([Some(all.stdout), Some(all.stderr)], &all.files);
+                            let is_known =
+                                |bytes: &&[u8]| bytes.is_empty() || entry.abridged().is_none();
+                            self.show_output(
+                                [all.stdout, all.stderr].map(|it| Some(it).filter(is_known)),
+                                &all.files,
+                            );
                         }
                     }
                     Some(Payload::Blob(blob)) => self.result_bytes = Some(blob.len),

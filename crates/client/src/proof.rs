@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Home, Job, Result,
-    core::{Book, Fact, Held, Record},
+    core::{Abridged, Book, Fact, Held, Record},
     listing,
 };
 use minicbor::{Decode, Encode};
@@ -34,6 +34,9 @@ pub struct Proof {
     pub receipt: Option<String>,
     /// The statement that settles the job.
     pub outcome: Option<String>,
+    /// Whether that is [`Abridged`], so that it can be checked only together with the saved result.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub abridged: bool,
     /// A further statement, which cannot be true together with those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub contradiction: Option<String>,
@@ -52,7 +55,7 @@ impl Proof {
         require(worker.address() == self.worker, "the worker's key does not fit its address")?;
         require(self.receipt.is_some() || self.outcome.is_some(), "the worker signed none of it")?;
         let mut book = Book::default();
-        for fact in self.facts(&mut Verifier::new(worker))? {
+        for fact in self.facts(&mut Verifier::new(worker), dir)? {
             book.apply(Record::Job(self.job, fact));
         }
         let view = Job::of(&book, self.job, 0).filter(|view| view.job == self.job);
@@ -86,7 +89,11 @@ impl Proof {
             user_key: request.filter(|(r, _)| r.user == user.address()).map(|_| encode(&user)),
             request: text(request.map(|(_, signed)| signed))?,
             receipt: text(entry.receipt.as_ref().map(|said| &said.signed))?,
-            outcome: text(entry.last_word.as_ref().map(|said| &said.signed))?,
+            outcome: match entry.abridged() {
+                Some(rest) => Some(encode(rest)),
+                None => text(entry.last_word.as_ref().map(|said| &said.signed))?,
+            },
+            abridged: entry.abridged().is_some(),
             contradiction: text(entry.contradiction.as_deref())?,
             listing: None,
         })
@@ -96,7 +103,7 @@ impl Proof {
         Self { listing: listing::load(home, self.job).map(hex::encode), ..self }
     }
 
-    fn facts(&self, worker: &mut Verifier) -> Result<Vec<Fact>> {
+    fn facts(&self, worker: &mut Verifier, dir: Option<&Path>) -> Result<Vec<Fact>> {
         let mut facts = vec![match &self.request {
             Some(request) => Fact::Body(self.checked_request(decode(request)?)?),
             None => Fact::Found(self.worker, None),
@@ -108,7 +115,11 @@ impl Proof {
         ];
         for (text, is_receipt) in parts {
             let Some(text) = text else { continue };
-            let signed = decode(text)?;
+            let signed = match (self.abridged && is_receipt == Some(false), dir) {
+                (false, _) => decode(text)?,
+                (true, Some(dir)) => decode::<Abridged>(text)?.fill(dir)?.0,
+                (true, None) => return Err(bad("it can be checked only with the result's folder")),
+            };
             let statement = Statement::verify(&signed, worker).map_err(bad)?;
             require(statement.job == self.job, "a statement is about another job")?;
             let fits = is_receipt.is_none_or(|it| it == (statement.verdict == Verdict::Accepted));

@@ -165,7 +165,7 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
 fn undelivered(job: &Job, error: anyhow::Error, problem: &str, retry: String) -> anyhow::Error {
     let is_gone = matches!(
         failure::cause(&error),
-        Some(Error::Expired(_) | Error::Deleted(_) | Error::Lost(_))
+        Some(Error::Expired(_) | Error::Deleted(_) | Error::Lost(_) | Error::NotKept)
     );
     let retry = if is_gone { String::new() } else { format!(" ({retry})") };
     let (id, state) = (job.job, job.state);

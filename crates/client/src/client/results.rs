@@ -40,9 +40,12 @@ impl Client {
     ) -> Result<Saved> {
         let job = self.over(id).await?;
         let saved = match self.save_result(&job, dir, &mut progress).await {
-            Err(gone @ (Error::Expired(_) | Error::Lost(_) | Error::Unreachable { .. })) => {
-                self.find_saved(&job, dir, progress).await.ok_or(gone)?
-            }
+            Err(
+                gone @ (Error::NotKept
+                | Error::Expired(_)
+                | Error::Lost(_)
+                | Error::Unreachable { .. }),
+            ) => self.find_saved(&job, dir, progress).await.ok_or(gone)?,
             saved => saved?,
         };
         if job.result_bytes.is_some() {
@@ -70,7 +73,7 @@ impl Client {
         }
     }
 
-    /// A large result that this home has fetched before, if `dir` still holds all of it.
+    /// A result that this home has fetched before, if `dir` still holds all of it.
     async fn find_saved(
         &self,
         job: &Job,
@@ -78,6 +81,10 @@ impl Client {
         mut progress: impl FnMut(Progress),
     ) -> Option<Saved> {
         let (id, home, dir) = (job.job, self.home().clone(), dir.to_owned());
+        let rest = self.with_jobs(vec![id], move |it| it.core.book().job(id)?.abridged().cloned());
+        if let Some(rest) = rest.await.ok()? {
+            return on_thread(move || Some(rest.fill(&dir).ok()?.1)).await;
+        }
         let (blob, _) = self.signed_blob(id).await?;
         progress(Progress { total: blob.len, is_on_disk: true, ..Progress::default() });
         on_thread(move || {
@@ -165,10 +172,14 @@ impl Client {
     /// The result of a job that is over, if it can still be had.
     pub(super) async fn result(&self, job: &Job) -> Result<Option<Payload>> {
         let (id, worker) = (job.job, job.worker_address);
-        let result = self.with_jobs(vec![id], move |state| {
-            state.core.book().job(id).map_or(Ok(None), Entry::result)
-        });
-        match result.await?? {
+        let read = move |it: &mut State| it.core.book().job(id).map_or(Ok(None), Entry::result);
+        let mut result = self.with_jobs(vec![id], read).await?;
+        if matches!(result, Err(Error::NotKept)) {
+            // Its lab may keep results for longer.
+            self.briefly(worker, self.ask_if_kept(job)).await;
+            result = self.with_jobs(vec![id], read).await?;
+        }
+        match result? {
             _ if job.contradiction => Err(Error::Contradiction(id)),
             _ if job.deleted => Err(Error::Deleted(id)),
             None if job.lost => Err(Error::Lost(id)),

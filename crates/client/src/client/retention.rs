@@ -24,7 +24,8 @@ const MAX_UNREPORTED_BYTES: usize = 64 << 10;
 
 impl Client {
     /// Says that the user has been given the whole result of the job with this [`Job::job`], as
-    /// text. A small result is then collected, and this home keeps it for good. A large one is not.
+    /// text. A small result is then collected, and this home keeps it until it is saved.
+    /// A large one is not.
     ///
     /// The worker is told in the background, or by [`Client::close`], or else by a later client.
     pub fn collected(&self, job: JobId) {
@@ -39,7 +40,9 @@ impl Client {
         let mut state = self.state();
         state.has_collected = true;
         let is_done = |entry: &Entry| {
-            !entry.is_unreported() && state.core.plan_collection(job, how).is_none()
+            !entry.is_unreported()
+                && state.core.plan_collection(job, how).is_none()
+                && entry.newly_saved(how).is_none()
         };
         if state.core.book().job(job).is_some_and(is_done) {
             return;

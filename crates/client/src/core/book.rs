@@ -312,7 +312,7 @@ impl Book {
     }
 
     /// `statement` must be the verified content of `signed`.
-    pub(super) fn add_statement(&mut self, statement: Statement, signed: Signed) {
+    pub(super) fn add_statement(&mut self, statement: Statement, signed: Held) {
         let job = statement.job;
         let Some(entry) = self.job_mut(job) else { return };
         entry.add(statement, signed);
@@ -339,8 +339,16 @@ impl Book {
             Fact::Body(signed) => drop(self.add_request(job, signed)),
             Fact::Statement(signed) => {
                 if let Ok(statement) = codec::decode(&signed.body) {
-                    self.add_statement(statement, signed);
+                    self.add_statement(statement, signed.into());
                 }
+            }
+            Fact::Abridged(rest) => {
+                if let Some(Ok(statement)) = rest.blank().map(|it| codec::decode(&it.body)) {
+                    self.add_statement(statement, Held::Abridged(rest));
+                }
+            }
+            Fact::SavedOn(day, digest) => {
+                self.set(job, |entry| entry.saved_on = Some((day, digest)))
             }
             Fact::Cancel => {
                 let first = self.job(job).and_then(Entry::alias);

@@ -3,9 +3,9 @@
 //! A worker may drop a keyed result once it is collected, so that takes a copy that outlasts a
 //! power cut, and that the client never removes.
 
-use super::{Core, Entry, Fact, Record};
+use super::{Core, Entry, Fact, MAX_HELD_BYTES, Record};
 use sealrun_protocol::{
-    JobId,
+    Hash, JobId,
     job::{Blob, Reason, Verdict},
 };
 
@@ -42,6 +42,12 @@ impl Core {
 }
 
 impl Entry {
+    /// The digest for a [`Fact::SavedOn`], if one is due.
+    pub fn newly_saved(&self, how: Handed) -> Option<Hash> {
+        let said = self.last_word.as_ref().filter(|it| it.inline_bytes > MAX_HELD_BYTES as u64)?;
+        (how == Handed::Saved && self.saved_on.is_none()).then(|| said.digest())
+    }
+
     /// Whether the worker has yet to hear that the result was collected.
     pub fn is_unreported(&self) -> bool {
         let is_collected = self.saved || (self.shown && self.blob().is_none());

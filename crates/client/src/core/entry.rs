@@ -1,14 +1,13 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Fact, Held, NotLeft, Stored, left::Standing};
+use super::{Abridged, Fact, Held, NotLeft, Stored, left::Standing};
 use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
     job::{Blob, KeyScope, KeyStatus, Payload, Request, Statement, Summary, Verdict},
     message::Wait,
-    signed::Signed,
 };
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 #[derive(Debug, Default)]
 pub struct Entry {
@@ -29,6 +28,8 @@ pub struct Entry {
     pub running: bool,
     pub shown: bool,
     pub saved: bool,
+    /// See [`Fact::SavedOn`].
+    pub saved_on: Option<(u64, Hash)>,
     pub reported: bool,
     pub deleted: bool,
     pub replaced: bool,
@@ -125,6 +126,10 @@ impl Entry {
         }
     }
 
+    pub fn abridged(&self) -> Option<&Abridged> {
+        self.last_word.as_ref()?.signed.abridged()
+    }
+
     /// The result, small or large.
     pub fn result(&self) -> Result<Option<Payload>> {
         Ok(match self.last_word.as_ref().map(Said::whole).transpose()? {
@@ -189,11 +194,11 @@ impl Entry {
     }
 
     /// Whether saving the statement would add anything.
-    pub(super) fn is_news(&self, statement: &Statement, signed: &Signed) -> bool {
+    pub(super) fn is_news(&self, statement: &Statement, signed: &Held) -> bool {
         self.fit(statement, signed) != Fit::Stale
     }
 
-    pub(super) fn add(&mut self, mut statement: Statement, signed: Signed) {
+    pub(super) fn add(&mut self, mut statement: Statement, signed: Held) {
         let fit = self.fit(&statement, &signed);
         let mut inline_bytes = 0;
         if let Verdict::Ended(outcome) = &mut statement.verdict
@@ -201,7 +206,7 @@ impl Entry {
         {
             inline_bytes = std::mem::take(bytes).len() as u64;
         }
-        let said = Said { signed: signed.into(), statement, inline_bytes };
+        let said = Said { signed, statement, inline_bytes };
         match fit {
             Fit::Stale => return,
             Fit::Receipt => self.receipt = Some(said),
@@ -215,7 +220,7 @@ impl Entry {
         self.waiting.take_if(|_| self.hint.is_none());
     }
 
-    pub(super) fn note_stored(&mut self, stored: &Stored) {
+    pub(super) fn note_stored(&mut self, stored: &Arc<Stored>) {
         let request = self.request.as_mut().map(|(_, signed)| signed);
         let outcome = self.last_word.as_mut().map(|said| &mut said.signed);
         request.into_iter().chain(outcome).for_each(|held| held.note_stored(stored));
@@ -249,10 +254,14 @@ impl Entry {
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.items.iter().copied().map(Fact::Item));
+        facts.extend(self.saved_on.map(|(day, digest)| Fact::SavedOn(day, digest)));
         facts.extend(self.repeats.map(Fact::Repeats));
         facts.extend(self.unseen.filter(|_| !self.seen).map(Fact::Unseen));
         for held in self.statements() {
-            facts.push(Fact::Statement(held.get()?.into_owned()));
+            facts.push(match held {
+                Held::Abridged(rest) => Fact::Abridged(rest.clone()),
+                whole => Fact::Statement(whole.get()?.into_owned()),
+            });
         }
         Ok(facts)
     }
@@ -274,13 +283,13 @@ impl Entry {
         said.map(|said| &said.signed).chain(self.contradiction.as_deref())
     }
 
-    fn fit(&self, statement: &Statement, signed: &Signed) -> Fit {
+    fn fit(&self, statement: &Statement, signed: &Held) -> Fit {
         use Verdict::*;
         let unless = |known: bool, fit| if known { Fit::Stale } else { fit };
         let contradiction = unless(self.contradiction.is_some(), Fit::Contradiction);
         let dropped = unless(self.dropped.is_some(), Fit::Dropped);
         let digest = || self.last_word.as_ref().map(Said::digest);
-        let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed.is(signed));
+        let is_same = || self.last_word.as_ref().is_some_and(|said| said.signed == *signed);
         match (self.verdict(), &statement.verdict) {
             (
                 Some(Refused(..) | Alias(_) | Conflict(..) | Held(_) | Claimed(..)),
@@ -293,7 +302,9 @@ impl Entry {
             ) if self.receipt.is_some() => contradiction,
             (Some(Unknown(_)), Unknown(_)) => Fit::Stale,
             (None | Some(Unknown(_)), _) => Fit::LastWord,
-            (Some(Ended(_)), Ended(_)) if is_same() => Fit::Stale,
+            (Some(Ended(_)), Ended(_)) if is_same() => {
+                unless(self.abridged().is_none() || signed.abridged().is_some(), Fit::LastWord)
+            }
             (Some(Ended(_)), Expired(kept)) if digest() == Some(kept.outcome_digest) => dropped,
             (Some(Expired(kept)), Ended(_)) if kept.outcome_digest == signed.digest() => {
                 Fit::LastWord

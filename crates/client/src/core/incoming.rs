@@ -153,7 +153,8 @@ impl Core {
         {
             return self.observe(job);
         }
-        if entry.is_news(&statement, &signed) {
+        let held = signed.clone().into();
+        if entry.is_news(&statement, &held) {
             let before = entry.fact_before(&statement.verdict);
             if entry.key.is_none()
                 && matches!(statement.verdict, Verdict::Ended(_))
@@ -162,8 +163,8 @@ impl Core {
                 peer.mailbox.note_received(job, now.tick);
             }
             before.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
-            self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed.clone()))));
-            self.book.add_statement(statement, signed);
+            self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed))));
+            self.book.add_statement(statement, held);
         } else {
             entry.hint.take_if(|hint| *hint == Hint::Missing);
         }

@@ -13,6 +13,7 @@
 //! A request needs the worker's card. To get one, apply a [`Record::Worker`] and follow
 //! [`Core::choose_card`].
 
+mod abridged;
 mod attachments;
 mod backlog;
 mod book;
@@ -37,6 +38,7 @@ mod record;
 mod repeats;
 mod seen;
 
+pub use abridged::Abridged;
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
@@ -46,7 +48,7 @@ pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
-pub use record::{Fact, Record, key_tag, key_tags, stem_tag, work_tag};
+pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
 
 use backlog::Backlog;
 use peer::{Peer, Query};
@@ -312,7 +314,9 @@ impl Core {
     /// The home has these large objects, so they need not stay in memory.
     pub fn note_stored(&mut self, all: Vec<(JobId, Stored)>) {
         for (job, stored) in all {
-            self.book.job_mut(job).into_iter().for_each(|entry| entry.note_stored(&stored));
+            if let Some(entry) = self.book.job_mut(job) {
+                entry.note_stored(&stored.into());
+            }
         }
     }
 

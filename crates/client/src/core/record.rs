@@ -109,6 +109,12 @@ pub enum Fact {
     /// This home has made the left item with this ID, for this job and perhaps others.
     #[n(46)]
     Item(#[n(0)] Hash),
+    /// On this day since 1970, the inline result of the outcome with this digest was first [`Fact::Saved`].
+    #[n(60)]
+    SavedOn(#[n(0)] u64, #[n(1)] Hash),
+    /// What is left of that outcome's [`Fact::Statement`] later.
+    #[n(61)]
+    Abridged(#[n(0)] Box<super::Abridged>),
 }
 
 impl Record {
@@ -146,11 +152,17 @@ impl Record {
             }
             Fact::Found(worker, Some(key)) => tags.extend(filing_tags(*worker, key)),
             Fact::Unseen(work) => tags.push(*work),
+            Fact::SavedOn(day, _) => tags.push(day_tag(*day)),
             Fact::Item(id) => tags.push(*id),
             _ => {}
         }
         tags
     }
+}
+
+/// Shared by the jobs that were [saved](Fact::SavedOn) on this day.
+pub fn day_tag(day: u64) -> Hash {
+    Hash::labelled("sealrun/1/client/saved", &[&day.to_be_bytes()])
 }
 
 /// Shared by every job with this key at this worker.

@@ -22,6 +22,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::Arc,
+    time::SystemTime,
 };
 
 /// Merging this many rows costs about as much as one search of an index.
@@ -33,6 +34,10 @@ type Place = (usize, u64);
 pub struct History {
     dir: Arc<dyn Folder>,
     indexes: Vec<(Name, Index)>,
+    /// The folder's, from before the indexes were read.
+    stamp: Option<SystemTime>,
+    /// Whether a segment was found to differ from its index.
+    has_failed: Cell<bool>,
     /// How many more searches of single indexes are cheaper than merging them all.
     searches_left: Cell<usize>,
     /// Each row's tag and place, in order. A sheet looks up thousands of tags while other processes
@@ -45,6 +50,7 @@ pub struct History {
 impl History {
     /// It takes over the indexes of an `earlier` one that still serve.
     pub fn open(dir: &Arc<dyn Folder>, active: &Name, earlier: Option<Self>) -> Result<Self> {
+        let stamp = dir.stamp().unwrap_or_default();
         let mut earlier = BTreeMap::from_iter(earlier.into_iter().flat_map(|it| it.indexes));
         let (mut indexes, mut made) = (Vec::new(), BTreeMap::new());
         for name in Name::all(&**dir)?.into_iter().filter(|name| name.is_history(active)) {
@@ -63,10 +69,22 @@ impl History {
         Ok(Self {
             dir: dir.clone(),
             indexes,
+            stamp,
+            has_failed: false.into(),
             searches_left,
             merged: OnceCell::new(),
             open: None.into(),
         })
+    }
+
+    /// Whether a segment may have been replaced since it was opened.
+    pub fn is_stale(&self) -> bool {
+        self.has_failed.get() || self.dir.stamp().is_ok_and(|stamp| stamp != self.stamp)
+    }
+
+    pub fn segments_with(&self, jobs: impl Iterator<Item = JobId>) -> BTreeSet<Name> {
+        let places = jobs.flat_map(|job| self.places(&(Hash(job.0)..=Hash(job.0))));
+        places.map(|(number, _)| self.indexes[number].0.clone()).collect()
     }
 
     /// Whether the job began here, as far as the indexes can tell.
@@ -196,7 +214,15 @@ impl History {
     fn read(&self, number: usize, offset: u64) -> Result<Record> {
         let segment = match self.open.take() {
             Some((open, segment)) if open == number => segment,
-            _ => Segment::open(&*self.dir, &self.indexes[number].0)?,
+            _ => {
+                let (name, index) = &self.indexes[number];
+                let segment = Segment::open(&*self.dir, name)?;
+                if !segment.begins_with(index.extent) {
+                    self.has_failed.set(true);
+                    return Err(segment.replaced());
+                }
+                segment
+            }
         };
         let record = segment.read(offset);
         self.open.set(Some((number, segment)));

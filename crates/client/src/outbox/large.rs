@@ -1,6 +1,6 @@
 //! Lets the book leave a large request or outcome in its segment.
 
-use super::{Name, Segment};
+use super::{HEADER_BYTES, Name, Segment};
 use crate::core::{MAX_HELD_BYTES, Record, Stored};
 use sealrun_protocol::{JobId, signed::Signed};
 use sealrun_storage::folder::Folder;
@@ -20,12 +20,14 @@ pub fn locate(
     let (dir, name) = (dir.clone(), name.clone());
     let read = move |matches: &dyn Fn(&Signed) -> bool| {
         let segment = Segment::open(&*dir, &name)?;
-        segment
-            .read(at)?
-            .signed()
-            .filter(|it| matches(it))
-            .cloned()
-            .ok_or_else(|| segment.replaced())
+        let wanted = |record: Record| record.signed().filter(|it| matches(it)).cloned();
+        let mut found = segment.read(at).ok().and_then(wanted);
+        if found.is_none() {
+            // Records before it may have been abridged.
+            let look = |_, record| found = found.take().or_else(|| wanted(record));
+            segment.visit(HEADER_BYTES, segment.header()?, look)?;
+        }
+        found.ok_or_else(|| segment.replaced())
     };
-    Some((record.job()?, Stored::new(signed, Arc::new(read))))
+    Some((record.job()?, Stored::new(signed, Box::new(read))))
 }

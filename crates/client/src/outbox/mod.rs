@@ -6,6 +6,7 @@
 //! new one begins with a copy of what is still live, and the old one becomes [`History`]. Many live
 //! jobs are [`Parked`] there instead.
 
+mod abridging;
 mod contention;
 mod history;
 mod index;
@@ -79,6 +80,7 @@ pub struct Locked<'a> {
     /// Among `news`, and what has been appended.
     pub large: Large,
     changes: Option<Changes>,
+    is_history_checked: bool,
 }
 
 impl Outbox {
@@ -173,6 +175,7 @@ impl<'a> Locked<'a> {
             tail,
             large: Large::new(),
             changes: None,
+            is_history_checked: false,
         }
     }
 
@@ -310,10 +313,11 @@ impl<'a> Locked<'a> {
 
     pub fn history(&mut self) -> Result<&History> {
         let Outbox { history, dir, name, .. } = &mut *self.outbox;
-        Ok(match history {
-            Some(history) => history,
-            None => history.insert(History::open(dir, name, None)?),
-        })
+        let is_checked = std::mem::replace(&mut self.is_history_checked, true);
+        if history.as_ref().is_none_or(|it| !is_checked && it.is_stale()) {
+            *history = Some(History::open(dir, name, history.take())?);
+        }
+        Ok(history.as_ref().expect("it was just opened"))
     }
 
     /// Reads the end of a segment that is closed, if that is all that this process has missed.

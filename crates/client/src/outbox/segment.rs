@@ -69,7 +69,10 @@ impl Segment {
     /// Makes the whole file at once, durably. It begins closed, since others can find it before its
     /// name is synced.
     pub fn create(dir: &dyn Folder, name: &Name, records: &[Record]) -> Result<()> {
-        let body = frames(records);
+        Self::create_from(dir, name, frames(records))
+    }
+
+    pub fn create_from(dir: &dyn Folder, name: &Name, body: Vec<u8>) -> Result<()> {
         let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: true };
         let (name, bytes) = (name.to_string(), [header.encode(), body].concat());
         dir.replace(&name, &bytes).at(&dir.path().join(name))

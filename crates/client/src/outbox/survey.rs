@@ -132,6 +132,22 @@ impl Survey {
         self.save(self.covered.clone().unwrap_or_default(), own, End::Final, parked)
     }
 
+    pub fn is_final(&self, name: &Name, extent: Extent) -> bool {
+        self.covered.as_ref().and_then(|it| it.get(name))
+            == Some(&Cover { extent, end: End::Final })
+    }
+
+    /// A final segment has been abridged. [`Survey::save_again`] should follow.
+    pub fn note_final(&mut self, name: &Name, extent: Extent) {
+        self.covered
+            .get_or_insert_default()
+            .insert(name.clone(), Cover { extent, end: End::Final });
+    }
+
+    pub fn save_again(&self, own: (&Name, Extent), parked: &[Parked]) -> Result<()> {
+        self.save(self.covered.clone().unwrap_or_default(), own, End::Open, parked)
+    }
+
     fn save(
         &self,
         mut covered: Covered,

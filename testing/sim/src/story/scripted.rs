@@ -8,6 +8,7 @@ mod moves;
 mod outputs;
 mod placement;
 mod repairs;
+mod saved_results;
 mod settings;
 mod snapshots;
 mod stops;

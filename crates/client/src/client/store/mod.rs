@@ -1,5 +1,6 @@
 //! Keeps the core's book and the outbox in step. It is handed its folder and the time.
 
+mod abridging;
 mod listing;
 mod merging;
 mod requests;

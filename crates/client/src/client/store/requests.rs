@@ -110,6 +110,11 @@ impl Transaction<'_> {
         for &(job, how) in &handed {
             self.recall(job)?;
             let state = self.state();
+            if let Some(digest) = state.core.book().job(job).and_then(|it| it.newly_saved(how)) {
+                let day = self.today();
+                self.outbox.note_day(day);
+                records.push(Record::Job(job, Fact::SavedOn(day, digest)));
+            }
             let Some(record) = state.core.plan_collection(job, how) else { continue };
             if !state.lost_news.is_empty() {
                 records.extend(state.core.book().records_of(job)?);

@@ -28,6 +28,12 @@ impl Transaction<'_> {
 
     /// Ends the turn. `sweep` is called before a roll, while the book has every job that is live.
     pub fn roll_if_due(mut self, sweep: impl FnOnce(&Book)) -> Result<()> {
+        if self.is_last
+            && self.outbox.is_held
+            && let Err(error) = self.abridge_saved_results()
+        {
+            tracing::warn!(%error, "cannot drop the results that were saved long ago");
+        }
         let bytes = self.outbox.bytes();
         if !self.outbox.is_held || bytes < self.roll_bytes.max(*self.next_count_bytes) {
             return Ok(());

@@ -31,7 +31,7 @@ struct Version {
 }
 
 /// A process that is out of reach of the relay.
-struct Program(Store, Mutex<State>);
+pub(super) struct Program(Store, Mutex<State>);
 
 impl Tool {
     pub fn new(folders: impl IntoIterator<Item = Arc<dyn Folder>>, copies_deletions: bool) -> Self {
@@ -85,13 +85,17 @@ impl Tool {
 }
 
 impl Program {
-    fn start(disk: &FakeDisk, user: &Arc<Identity>, rng: Rng) -> Self {
+    pub fn start(disk: &FakeDisk, user: &Arc<Identity>, rng: Rng) -> Self {
         let outbox = Outbox::open_in(outbox(disk), Arc::default()).unwrap();
         let state = State::new(Core::new(user.clone(), None, rng));
         Self(Store::new(outbox, ROLL_BYTES), Mutex::new(state))
     }
 
-    fn turn<T>(&mut self, now: Now, work: impl FnOnce(&mut Transaction) -> Result<T>) -> Result<T> {
+    pub fn turn<T>(
+        &mut self,
+        now: Now,
+        work: impl FnOnce(&mut Transaction) -> Result<T>,
+    ) -> Result<T> {
         let process = Process { state: &self.1, clock: &|| now };
         let mut transaction = self.0.lock(process)?;
         let value = work(&mut transaction);
@@ -100,7 +104,7 @@ impl Program {
     }
 }
 
-fn outbox(disk: &FakeDisk) -> Arc<dyn Folder> {
+pub(super) fn outbox(disk: &FakeDisk) -> Arc<dyn Folder> {
     disk.folder("home").child("outbox")
 }
 
