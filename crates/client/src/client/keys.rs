@@ -55,9 +55,12 @@ impl Client {
         if self.state().core.book().workers().nth(1).is_none() {
             return Ok(());
         }
-        let mut drafts = Vec::new();
+        let (mut drafts, mut workers) = (Vec::new(), Default::default());
         for (index, spec) in specs.enumerate() {
-            let worker = self.find_worker(&spec.worker).await.map_err(Error::at_index(index))?;
+            let worker = self
+                .find_worker_once(&spec.worker, &mut workers)
+                .await
+                .map_err(Error::at_index(index))?;
             drafts.push(self.outline(worker, spec).map_err(Error::at_index(index))?.draft);
         }
         self.look(move |transaction| transaction.check_moves(&drafts)).await

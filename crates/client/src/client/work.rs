@@ -85,18 +85,23 @@ impl Client {
     /// The work of each job that has no key. It reads their input files whole, and goes by the saved tasks.
     pub async fn identify(&self, specs: impl Iterator<Item = Spec>) -> Result<Vec<Option<Work>>> {
         let (mut works, mut takers) = (Vec::new(), BTreeMap::<_, Vec<usize>>::new());
+        let workers = &mut HashMap::new();
         for (index, spec) in specs.enumerate() {
             if spec.key.is_some() {
                 works.push(None);
                 continue;
             }
             let name = spec.worker.clone();
-            let worker = self.find_worker(&name).await.map_err(Error::at_index(index))?;
+            let worker =
+                self.find_worker_once(&name, workers).await.map_err(Error::at_index(index))?;
             let Outline { draft, files, urls } =
                 self.outline(worker, spec).map_err(Error::at_index(index))?;
             let (mut sources, mut by_key) = (Sources::new(), Sources::new());
             for (param, url) in urls {
-                let lender = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
+                let lender = self
+                    .find_worker_once(&url.worker, workers)
+                    .await
+                    .map_err(Error::at_index(index))?;
                 let key = self.key_of(&url.job).await?.unwrap_or(url.job.clone());
                 by_key.insert(param.clone(), (lender, key, url.path.clone()));
                 sources.insert(param, (lender, url.job, url.path));

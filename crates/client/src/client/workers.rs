@@ -13,6 +13,7 @@ use sealrun_protocol::{
     message::{ClientMessage, TaskInfo, WorkerMessage},
 };
 use serde::Serialize;
+use std::collections::HashMap;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -196,6 +197,18 @@ impl Client {
         }
         let address = find().ok_or_else(|| Error::UnknownWorker(worker.into()))?;
         self.pin(address).await.map(|()| address)
+    }
+
+    /// For a caller with many rows, since each search takes a turn at the outbox.
+    pub(super) async fn find_worker_once(
+        &self,
+        worker: &str,
+        found: &mut HashMap<String, Address>,
+    ) -> Result<Address> {
+        if !found.contains_key(worker) {
+            found.insert(worker.into(), self.find_worker(worker).await?);
+        }
+        Ok(found[worker])
     }
 
     /// Makes the card and tasks fit for signing. Returns whether the worker has answered.

@@ -169,7 +169,7 @@ impl History {
             let rows = &self.indexes[number].1.rows;
             let firsts = rows.chunk_by(|a, b| tag(a) == tag(b)).map(|rows| &rows[0]);
             let mut firsts: Vec<_> = firsts.collect();
-            firsts.sort_unstable_by_key(|row| Reverse(offset(row)));
+            firsts.sort_by_cached_key(|row| Reverse(offset(row)));
             // A request has rows for its key too.
             let mut last = None;
             let offsets = firsts.into_iter().filter(is_new).map(offset);
