@@ -22,4 +22,12 @@ def case_a_sheet_on_a_second_machine():
     gets_no_success(lambda rig: ["batch", rig.sheet(["worker;task;key;tag", "w;reagent;40.000;a"])])
 
 
+def case_the_other_is_still_running():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user())
+        keys = "41" if os.environ.get("CONTROL") else "40", "40.000"
+        first, job = (rig.job("submit", "w", "reagent", "tag=a", "seconds=600", "--key", key) for key in keys)
+        need(job.get("job") != first["job"], f"exit {job['rc']}, {job.get('state')}")
+
+
 main(globals())

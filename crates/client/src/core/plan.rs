@@ -346,8 +346,9 @@ impl Core {
     /// left to the worker, where the two spellings may have been spent apart.
     fn respelt(&self, request: &Request) -> Option<JobId> {
         let mut jobs = self.book.keyed(request.worker, request.key.as_ref()?);
-        let is_same =
-            |(own, _): &(Request, _)| self.is_own(own) && own.content() == request.content();
+        let is_same = |(own, _): &(Request, _)| {
+            self.is_own(own) && super::repeats::is_same_work(request, own)
+        };
         jobs.find(|(job, entry)| {
             self.book.is_open(*job) && entry.request.as_ref().is_some_and(is_same)
         })

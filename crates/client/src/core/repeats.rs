@@ -8,6 +8,7 @@ use super::{Book, Core, Entry, Event, Fact, Record, key_tag};
 use sealrun_protocol::{
     Address, Hash, JobId,
     job::{Request, Verdict},
+    job_key::may_differ,
     param,
 };
 
@@ -78,6 +79,12 @@ impl Entry {
         let ((own, _), (theirs, _)) = self.request.as_ref().zip(first.request.as_ref())?;
         let readers = theirs.readers.as_deref().unwrap_or_default();
         matches!(first.verdict(), Some(Verdict::Ended(_)))
-            .then(|| own.content() == theirs.content() && own.reader_change(readers).is_none())
+            .then(|| is_same_work(own, theirs) && own.reader_change(readers).is_none())
     }
+}
+
+/// For requests whose keys have one form. Only the worker can say whether `40.000` may stand for `40`.
+pub(super) fn is_same_work(later: &Request, first: &Request) -> bool {
+    let is_sure = later.key.iter().zip(&first.key).all(|(key, first)| !may_differ(key, first));
+    is_sure && later.content() == first.content()
 }
