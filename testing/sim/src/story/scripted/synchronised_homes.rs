@@ -134,9 +134,14 @@ fn machines_that_synchronise_a_home_forget_nothing() -> Result<(), Violation> {
                     story.step_until(|it| it.state(job).is_some())?;
                 }
                 1..4 => {
+                    // The folder then has no new name to give the append away.
+                    let is_watched = at >= 2 && dice.percent(50);
+                    for turn in (0..8).filter(|_| is_watched) {
+                        programs[2 + turn % 2].turn(now, |_| Ok(())).unwrap();
+                    }
                     let saved = programs[at].turn(now, |it| it.save(vec![draft.clone()]));
                     jobs.push((saved.unwrap()[0], draft));
-                    if at >= 2 && dice.percent(50) {
+                    if is_watched {
                         let (new, none) = (&jobs[jobs.len() - 1..], BTreeSet::new());
                         programs[at ^ 1].turn(now, |it| check(it, new, &none)).unwrap();
                     }
