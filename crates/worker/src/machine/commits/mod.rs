@@ -22,6 +22,8 @@ use sealrun_storage::Disk;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use window::Window;
 
+/// To answer a repeat takes the entries with its alias, the receipt and the outcome.
+const CACHED_ENTRIES: usize = 3;
 /// Leaves room for the version byte and the clock's record.
 const ENTRY_BYTES: usize = MAX_ENTRY_PAYLOAD_BYTES - 1024;
 /// Signing and attaching add at most this much to a statement.
@@ -44,7 +46,7 @@ pub struct Commits {
     /// Statements that need no record, and are signed together.
     declarations: Vec<(SessionId, Vec<u8>)>,
     /// The entry read last. Retries tend to ask for neighbours.
-    cache: Batch,
+    cache: VecDeque<Batch>,
     times: CommitTimes,
     window: Window,
 }
@@ -258,12 +260,18 @@ impl Commits {
         if let Ok(index) = self.pending.binary_search_by_key(&seq, |batch| batch.seq) {
             return Ok(&self.pending[index].records);
         }
-        if self.cache.seq != seq {
-            let records =
-                journal.read(seq)?.map_or(Ok(Vec::new()), |it| entry::decode(seq, &it))?;
-            self.cache = Batch { seq, records, ..Batch::default() };
-        }
-        Ok(&self.cache.records)
+        let cached = self.cache.iter().position(|batch| batch.seq == seq);
+        let batch = match cached.and_then(|at| self.cache.remove(at)) {
+            Some(batch) => batch,
+            None => {
+                let records =
+                    journal.read(seq)?.map_or(Ok(Vec::new()), |it| entry::decode(seq, &it))?;
+                Batch { seq, records, ..Batch::default() }
+            }
+        };
+        self.cache.truncate(CACHED_ENTRIES - 1);
+        self.cache.push_front(batch);
+        Ok(&self.cache[0].records)
     }
 }
 
