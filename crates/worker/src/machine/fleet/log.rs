@@ -1,0 +1,143 @@
+//! Journals and serves the roster's log, and keeps the lease on it.
+
+use super::{BY_ORDER, Member, PERSON_BYTES};
+use crate::machine::{Result, Worker};
+use crate::{
+    claimant::Wait,
+    fleet::{self, Lease},
+    state::record::{Reading, Record},
+};
+use sealrun_protocol::{
+    Address, Now, codec,
+    coordinator::Delay,
+    fleet::{Action, Fact, Kind, Offer, Page},
+};
+use sealrun_storage::Disk;
+
+/// Up to so many bytes of facts commit together. A restart works out any others from the log.
+const FACT_BYTES: usize = 192 * 1024;
+
+impl<D: Disk> Worker<D> {
+    /// Why the worker has had no word on its roster for too long. No job starts then either.
+    pub(in crate::machine) fn awaited_coordinator(&self) -> Option<Wait> {
+        let member @ Member { replica, lease, .. } = self.fleet.member.as_ref()?;
+        let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
+        let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
+        // The fleet gives no grant on a worker that has yet to join, or has been removed.
+        let admins = (is_due && member.has_joined()).then(|| replica.roster().awaited_admins())?;
+        match self.claims.as_ref().and_then(|it| it.host()) {
+            _ if admins.is_empty() && replica.is_orderer() => None,
+            None => Some(Wait::Unnamed),
+            Some(host) if admins.is_empty() => Some(Wait::Silent(host.into())),
+            Some(host) => Some(Wait::Delayed(host.into(), Delay::Administrators(admins))),
+        }
+    }
+
+    /// Releases up to 0.4.0 kept no lease, and read the roster for as long as they ran.
+    pub(in crate::machine) fn lease_earlier_rosters(&mut self, last: Reading) -> Result {
+        let wall_ms = last.time_ms.saturating_sub(last.offset_ms);
+        for (fleet, _) in Vec::from_iter(self.state.fleet.fleets()) {
+            if self.state.fleet.lease(fleet).is_none() && self.state.fleet.log(fleet).is_empty() {
+                let lease = Lease { wall_ms, ran_ms: last.ran_ms };
+                self.record(Record::Fleet(fleet::Record::Lease(fleet, lease)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The page must wait for the commit.
+    pub(in crate::machine) fn answer_about_log(
+        &mut self,
+        caller: Address,
+        offer: Offer,
+    ) -> Result<Option<Page>> {
+        let Some(member) = &mut self.fleet.member else { return Ok(None) };
+        let page = member.replica.answer(caller, offer, self.now);
+        if page.is_member.is_none() {
+            // Its use of a ticket may have been left on the mirrors.
+            member.read_soon();
+        } else if member.replica.roster().name_of(Kind::Worker, caller).is_some() {
+            // The page renews a lease, which a copy that has been replaced must not do.
+            self.reserve(0)?;
+        }
+        self.save_roster().map(|()| Some(page))
+    }
+
+    pub(super) fn renew_lease(&mut self, is_read: bool) -> Result {
+        let Some(Member { replica, lease, .. }) = &self.fleet.member else { return Ok(()) };
+        let (membership, last) = (replica.membership(), lease.map(|(asked_at, _)| asked_at));
+        let (fleet, recorded) = (membership.fleet, self.state.fleet.lease(membership.fleet));
+        // A fleet with no coordinator gets one lease in which to name it.
+        let is_first = recorded.is_none() && membership.predates_coordinator();
+        let edited_ms = is_first.then(|| replica.last_edit_ms()).flatten();
+        let first = edited_ms.map(|it| Now { wall_ms: it.min(self.now.wall_ms), ..self.now });
+        let is_own =
+            is_read && replica.is_orderer() && replica.roster().awaited_admins().is_empty();
+        let asked = is_own.then_some(self.now).or(replica.heard()).or(first);
+        let Some(asked) = asked.filter(|it| Some(it.tick) > last) else {
+            return Ok(());
+        };
+        let lease = self.lease_from(asked);
+        self.fleet.member.iter_mut().for_each(|member| member.lease = Some((asked.tick, lease)));
+        match lease.is_worth_recording(recorded) {
+            true => self.record(Record::Fleet(fleet::Record::Lease(fleet, lease))),
+            false => Ok(()),
+        }
+    }
+
+    fn lease_from(&self, asked: Now) -> Lease {
+        let since_ms = self.now.tick.saturating_sub(asked.tick).as_millis() as u64;
+        Lease { wall_ms: asked.wall_ms, ran_ms: self.state.clock.ran_ms().saturating_sub(since_ms) }
+    }
+
+    /// Journals the entries and the facts that have changed, and obeys the new orders.
+    pub(super) fn save_roster(&mut self) -> Result {
+        let Some(Member { replica, recorded, .. }) = &mut self.fleet.member else { return Ok(()) };
+        let (fleet, revision) = (replica.membership().fleet, replica.revision());
+        if replica.roster().version() == 0 || recorded.replace(revision) == Some(revision) {
+            return Ok(());
+        }
+        let entries = self.state.fleet.log(fleet).changes(fleet, replica);
+        let is_new = |(id, fact): &(_, &Fact)| self.state.fleet.fact(fleet, *id) != Some(fact);
+        let new = replica.roster().facts().filter(is_new);
+        let new: Vec<_> = new.map(|(id, fact)| (id, fact.clone())).collect();
+        // Before their records, since a crash in between may repeat an order but must not lose one.
+        for (_, fact) in &new {
+            if let Fact::Order(order) = fact
+                && order.worker == self.identity.address()
+            {
+                self.obey(&order.action)?;
+            }
+        }
+        entries.into_iter().try_for_each(|record| self.record(Record::Fleet(record)))?;
+        let records = new.into_iter().map(|(id, fact)| fleet::Record::Fact(fleet, id, fact));
+        let records: Vec<_> = records.collect();
+        if records.is_empty() {
+            return Ok(());
+        }
+        // Joining a fleet is no new invitation of the people who are in it.
+        let revoked = self.roster().is_none().then(|| self.state.revoked_locally());
+        let bytes = codec::encoded_len(&records) + revoked.as_ref().map_or(0, |_| PERSON_BYTES);
+        self.reserve(bytes.min(FACT_BYTES))?;
+        self.fleet.is_applied = false;
+        records.into_iter().try_for_each(|record| self.record_for_fleet(record))?;
+        self.follow_roster();
+        revoked.iter().flatten().try_for_each(|name| self.note_local_word(name))
+    }
+
+    fn obey(&mut self, action: &Action) -> Result {
+        tracing::info!(?action, "ordered by the fleet's administrator");
+        match action {
+            Action::Pause(task) => {
+                // Somebody may be at the instrument, so a mistyped task pauses everything.
+                let task = task.clone().filter(|task| self.config.tasks.get(task).is_some());
+                self.pause(task).map(drop)
+            }
+            Action::Resume(pause) => self.resume(pause).map(drop),
+            Action::Cancel(job) => match self.original(*job)? {
+                job if self.scheduler.get(&job).is_some() => self.cancel(job, BY_ORDER),
+                _ => Ok(()),
+            },
+        }
+    }
+}
