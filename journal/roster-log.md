@@ -41,3 +41,25 @@ which key is theirs.
 | A recovery needed a host that had joined. | A fleet whose only worker was gone could never enrol another. | The decree can admit its own host. |
 | An administrator could revoke herself. | A test of the command line | Her own key is spared only if another entry has it. |
 | A left revocation named only the keys that its author knew. | A like failure of a left renewal, for somebody who had joined after the administrator's last command | The author asks the mirrors who has used each ticket. |
+
+## At 5,000 people, 500 workers and ten million keys
+
+`bench/large_fleet.py` times real commands before and after a fleet grows to that size, which is some 11,000 entries. Two workers run, and the others are
+absent. These are medians of seven, with the longest in brackets. The build had `opt-level = 1` and assertions, and the machine's load was over three
+times its 32 cores, so only the ratios mean much.
+
+| Seconds | Small | Large |
+|---|---|---|
+| A reagent, from its command to its result | 0.10 (0.16) | 0.14 (0.77) |
+| `fleet invite` | 0.07 (0.12) | 0.96 (2.2) |
+| `fleet revoke` | 0.18 (0.22) | 1.9 (2.6) |
+| `join` | 0.19 (0.32) | 2.7 (3.6) |
+| The coordinator's restart, and a reagent | 0.18 (0.20) | 7.2 (11.2) |
+| The coordinator's peak memory | 32 MiB | 408 MiB |
+
+So jobs are about as quick, but a large fleet is not yet as quick to change as a small one. Each command reads, replays and writes a file of 6 MB, and
+a join fetches the whole log. A signed snapshot of the state would end both.
+
+The first run took 14.9 s for the restart. By `perf`, that was 15.6 s of CPU, four fifths of it in searching the B-tree of claims. The book now appends
+each claim to one of 65,536 short lists, and the restart takes 2.7 s of CPU. Half of a join's CPU went on going through the roster once for each
+worker, and each save replayed the log again. Both are gone, but the load hid what either gained: `fleet invite` took 0.52 s in the first run.

@@ -1,4 +1,4 @@
-//! What a census learns from a worker's keys, if the relay lets those through but no call about the log.
+//! What a coordinator makes of calls about keys, if the relay lets those through but none about the log.
 
 use super::*;
 use sealrun_protocol::{
@@ -42,6 +42,18 @@ fn a_ticket_that_an_uploader_has_seen_used_is_awaited_and_handed_over() {
     assert!(office::is_level(&census.view, &handover));
     census.view.workers.remove(&WITHDRAWN);
     assert!(!office::is_level(&census.view, &handover));
+}
+
+#[test]
+fn a_host_hands_over_to_one_appointment() {
+    let mut census = Census::new();
+    let view = &mut census.view;
+    (view.origin, view.address) = (Origin::Move(view.appointment), Some(WORKER));
+    let gets_keys = [1, 2, 1].map(|appointment| {
+        census.view.appointment = appointment;
+        matches!(census.call(Question::Fetch(None)), Answer::Page(..))
+    });
+    assert_eq!(gets_keys, [true, false, true]);
 }
 
 impl Census {
