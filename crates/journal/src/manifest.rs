@@ -75,7 +75,8 @@ impl Manifest {
             |set: &[Member]| set.iter().map(|it| Seat(it.address, it.node.clone())).collect();
         let members = self.quorums().map(seats).collect();
         let former = (!self.former.is_empty()).then(|| seats(&self.former));
-        Some(Policy { version, members, rules: self.rules.clone()?, former })
+        let first_seq = Some(self.first_seq);
+        Some(Policy { version, members, rules: self.rules.clone()?, former, set: None, first_seq })
     }
 
     /// The members, and those that a change would add.

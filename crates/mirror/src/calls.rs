@@ -52,7 +52,7 @@ impl<D: Disk> Call<'_, D> {
     ) -> Result<Option<(Answer, Vec<u8>)>, Error> {
         let answer = match call {
             ToMirror::Probe => Answer::Done,
-            ToMirror::Unknown => Answer::Unsupported,
+            ToMirror::Unknown | ToMirror::Handover(_) => Answer::Unsupported,
             ToMirror::Read(from, held_from) => {
                 return Ok(Some((Answer::Done, self.read(from, held_from)?)));
             }
@@ -120,6 +120,7 @@ impl<D: Disk> Call<'_, D> {
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,
+            tenure: None,
             redirect: worker.redirect.as_deref().cloned(),
         }
     }

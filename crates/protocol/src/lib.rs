@@ -12,6 +12,7 @@ pub mod codec;
 pub mod compat;
 pub mod coordinator;
 pub mod fleet;
+pub mod handover;
 pub mod history;
 mod ids;
 mod invitation;

@@ -7,7 +7,11 @@ mod entry;
 
 pub use entry::{Clear, Digest, Entry, Release, Tombstone};
 
-use crate::{Address, Hash, Identity, KeyProof, Label, Signature, codec, compat, left::Mark};
+use crate::{
+    Address, Hash, Identity, KeyProof, Label, Signature, codec, compat,
+    handover::{self, Tenure},
+    left::Mark,
+};
 use minicbor::{Decode, Encode};
 
 /// Where a log ends. Logs compare by term, then by sequence number. The default is an empty log.
@@ -87,7 +91,8 @@ pub enum ToMirror {
     GetRecovery(#[n(0)] Address),
     /// The mirror is no longer a member. It drops the log, and keeps the ballot and these
     /// successors. It vouches for the log again only once appends have refilled it as far as
-    /// it was. The number is of a manifest that no longer has it as a member.
+    /// it was. The number is of a manifest that no longer has it as a member. Nothing is done
+    /// while the mirror's newest set, or an undecided handover, needs its copy.
     #[n(7)]
     Retire(#[n(0)] Ballot, #[n(1)] Vec<Address>, #[n(2)] u64),
     /// The mirror again holds all that it may have lost in this [`MirrorState::restored`].
@@ -99,6 +104,9 @@ pub enum ToMirror {
     /// The mirror keeps the latest of these, and changes nothing else.
     #[n(9)]
     Redirect(#[n(0)] Redirect),
+    /// Answered by [`Answer::Handover`].
+    #[n(10)]
+    Handover(#[n(0)] Box<handover::Request>),
 }
 
 /// Tells whoever looks for a log among the relay's mirrors that it is on the lab's own. It is
@@ -184,6 +192,10 @@ pub struct MirrorState {
     pub wall_ms: Option<u64>,
     #[n(15)]
     pub redirect: Option<Redirect>,
+    /// `None` until it has learnt a chain. A sealed mirror still votes and appends, so that a leader
+    /// can fill it, but a worker counts neither.
+    #[n(19)]
+    pub tenure: Option<Tenure>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -210,6 +222,8 @@ pub enum Answer {
     /// Nothing was appended, because the mirror has these entries without their results. In order.
     #[n(6)]
     Lacks(#[n(0)] Vec<u64>),
+    #[n(7)]
+    Handover(#[n(0)] Box<handover::Reply>),
     /// The call was not understood, and nothing was done about it.
     #[n(62)]
     Unsupported,

@@ -13,6 +13,7 @@ use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
     compat::{self, Verbatim},
     fleet::GrantTag,
+    handover::SetId,
     mailbox::{ByteTag, Deposit, Slip},
 };
 use minicbor::{Decode, Decoder, Encode, bytes::ByteArray, decode};
@@ -29,7 +30,7 @@ pub struct Policy {
     /// Of the entry that holds it.
     #[n(0)]
     pub version: Version,
-    /// The members. While they change there are two sets, and a majority of each is needed.
+    /// The members. An earlier release named two sets during a change, and a majority of each is needed.
     #[n(1)]
     pub members: Vec<Vec<Seat>>,
     /// Whatever restricts belongs here. A mirror may skip any other field that it does not know.
@@ -38,6 +39,12 @@ pub struct Policy {
     /// Those that have left the set, and serve their blobs until the members have them.
     #[n(3)]
     pub former: Option<Vec<Seat>>,
+    /// That of the members. A chain with a later one knows better. Earlier releases wrote none.
+    #[n(4)]
+    pub set: Option<SetId>,
+    /// A log that ends here needs nothing older than this.
+    #[n(5)]
+    pub first_seq: Option<u64>,
 }
 
 /// A member, and its node unless the lab runs it.

@@ -12,6 +12,7 @@ use sealrun_protocol::{
     mirror::{Clear, Digest, Entry, Position, Tombstone},
 };
 use sealrun_storage::checksum::crc32_be;
+use std::sync::Arc;
 
 const MAGIC: &[u8; 4] = b"SRJ1";
 const HEADER_BYTES: usize = 17;
@@ -35,7 +36,11 @@ pub(crate) struct Frame<'a> {
     pub cells: Cells<'a>,
 }
 
-pub(crate) struct Sealer(Cipher, Secret);
+pub(crate) struct Sealer {
+    cipher: Cipher,
+    tombstones: Secret,
+    identity: Arc<Identity>,
+}
 
 impl Kind {
     fn from_byte(byte: u8) -> Option<Self> {
@@ -97,13 +102,14 @@ impl<'a> Frame<'a> {
 }
 
 impl Sealer {
-    pub fn new(identity: &Identity) -> Self {
+    pub fn new(identity: &Arc<Identity>) -> Self {
         let cipher = Cipher::new(&identity.derive("sealrun/1/journal"));
-        Self(cipher, identity.derive("sealrun/1/tombstones"))
+        let tombstones = identity.derive("sealrun/1/tombstones");
+        Self { cipher, tombstones, identity: identity.clone() }
     }
 
     pub fn tombstone(&self, digest: &Digest) -> Tombstone {
-        let hash = Hash::labelled("sealrun/1/tombstone", &[&self.1.0, digest]);
+        let hash = Hash::labelled("sealrun/1/tombstone", &[&self.tombstones.0, digest]);
         std::array::from_fn(|index| hash.0[index])
     }
 
@@ -117,13 +123,14 @@ impl Sealer {
         rng: &mut Rng,
     ) -> Vec<u8> {
         let sealed_len = 1 + body.len() + OVERHEAD_BYTES;
-        let mut bytes = Entry::header_of(term, last.seq + 1, last.link, clear, sealed_len);
-        let mut sealed = Vec::with_capacity(sealed_len);
-        sealed.push(kind as u8);
-        sealed.extend_from_slice(body);
-        self.0.seal(&bytes, &mut sealed, 0, rng);
-        bytes.extend_from_slice(&sealed);
-        bytes
+        let header = Entry::header_of(term, last.seq + 1, last.link, clear, sealed_len);
+        Entry::sign(header, &self.identity, |associated| {
+            let mut sealed = Vec::with_capacity(sealed_len);
+            sealed.push(kind as u8);
+            sealed.extend_from_slice(body);
+            self.cipher.seal(associated, &mut sealed, 0, rng);
+            sealed
+        })
     }
 
     /// Returns `None` unless this worker made the entry. Any attachments follow the body.
@@ -131,7 +138,7 @@ impl Sealer {
         let (associated, clear, sealed) = entry.parts()?;
         scratch.clear();
         scratch.extend_from_slice(sealed);
-        let len = self.0.open(associated, scratch).ok()?.len();
+        let len = self.cipher.open(associated, scratch).ok()?.len();
         scratch.truncate(len);
         scratch.extend_from_slice(clear.attachments);
         let (&kind, body) = scratch.split_first()?;

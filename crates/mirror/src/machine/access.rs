@@ -234,7 +234,7 @@ impl<D: Disk> Mirror<D> {
                 let backup =
                     Backup { holder: old.owner, fleet: None, envelope: old.envelope.clone() };
                 let rules = Rules { backups: vec![backup], ..Rules::default() };
-                Policy { version: end_of(log), members: Vec::new(), rules, former: None }
+                Policy { version: end_of(log), rules, ..Policy::default() }
             }),
         })
     }

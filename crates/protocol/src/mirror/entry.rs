@@ -1,7 +1,9 @@
 //! The sealed entries of a worker's journal.
 
 use super::Position;
-use crate::{Hash, cipher::OVERHEAD_BYTES, codec::DecodeError};
+use crate::{
+    Hash, Identity, KeyProof, Label, Signature, cipher::OVERHEAD_BYTES, codec::DecodeError,
+};
 
 /// Names the bytes of a small result.
 pub type Digest = [u8; 16];
@@ -20,6 +22,8 @@ pub type Tombstone = [u8; 16];
 /// ```text
 /// results u16 | releases u16 | a digest for each result | the releases | attachments
 /// ```
+/// A signed entry has 4 added to its version, and its sealed bytes end in the worker's signature of
+/// all that comes before. Earlier releases signed none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     pub term: u64,
@@ -52,6 +56,8 @@ impl<'a> Entry<'a> {
     const PLAIN: u8 = 1;
     const WITH_ATTACHMENTS: u8 = 2;
     const WITH_RESULTS: u8 = 3;
+    const SIGNED: u8 = 4;
+    pub const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
     /// All that comes before a ciphertext of this length.
     pub fn header(term: u64, seq: u64, previous: Hash, sealed_len: usize) -> Vec<u8> {
@@ -74,7 +80,7 @@ impl<'a> Entry<'a> {
         let clear = [counts, digests.as_flattened(), releases.as_flattened(), attachments];
         let clear_len: usize = clear.iter().map(|part| part.len()).sum();
         let len = ciphertext_len + if version == Self::PLAIN { 0 } else { 4 + clear_len };
-        let mut bytes = Vec::with_capacity(Self::HEADER_BYTES + len);
+        let mut bytes = Vec::with_capacity(Self::HEADER_BYTES + len + Self::SIGNATURE_BYTES);
         bytes.push(version);
         for field in
             [&(len as u32).to_be_bytes()[..], &term.to_be_bytes(), &seq.to_be_bytes(), &previous.0]
@@ -88,6 +94,34 @@ impl<'a> Entry<'a> {
         bytes
     }
 
+    /// Makes a signed entry of what [`Self::header_of`] gave. `seal` is given the associated data,
+    /// and returns the ciphertext.
+    pub fn sign(
+        mut bytes: Vec<u8>,
+        worker: &Identity,
+        seal: impl FnOnce(&[u8]) -> Vec<u8>,
+    ) -> Vec<u8> {
+        let len =
+            Self::len_of(&bytes).expect("a header") - Self::HEADER_BYTES + Self::SIGNATURE_BYTES;
+        bytes[0] |= Self::SIGNED;
+        bytes[1..5].copy_from_slice(&(len as u32).to_be_bytes());
+        bytes.extend(seal(&bytes));
+        bytes.extend(worker.sign(Label::Entry, &Hash::of(&bytes).0).0);
+        bytes
+    }
+
+    pub fn has_signature(&self) -> bool {
+        self.bytes[0] & Self::SIGNED != 0
+    }
+
+    /// Whether this worker wrote every byte of it.
+    pub fn is_signed_by(&self, worker: &KeyProof) -> bool {
+        let verifies = |(signed, signature): (&[u8], &[u8; 64])| {
+            worker.verify(Label::Entry, &Hash::of(signed).0, &Signature(*signature)).is_ok()
+        };
+        self.has_signature() && self.bytes.split_last_chunk().is_some_and(verifies)
+    }
+
     /// The length that the entry at the start of these bytes claims.
     pub fn len_of(bytes: &[u8]) -> Option<usize> {
         let len = u32::from_be_bytes(*bytes.get(1..)?.first_chunk()?);
@@ -96,19 +130,20 @@ impl<'a> Entry<'a> {
 
     /// The associated data, what is clear within that, and the ciphertext.
     pub fn parts(&self) -> Option<(&'a [u8], Clear<'a>, &'a [u8])> {
-        let (mut rest, mut clear) = (&self.bytes[Self::HEADER_BYTES..], Clear::default());
-        if self.bytes[0] != Self::PLAIN {
+        let (bytes, version) = (self.before_signature(), self.bytes[0] & !Self::SIGNED);
+        let (mut rest, mut clear) = (&bytes[Self::HEADER_BYTES..], Clear::default());
+        if version != Self::PLAIN {
             let len = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
             clear.attachments = rest.split_off(..len as usize)?;
         }
-        if self.bytes[0] == Self::WITH_RESULTS {
+        if version == Self::WITH_RESULTS {
             let mut take = |len| clear.attachments.split_off(..len);
             let &[results, releases] = take(4)?.as_chunks().0 else { return None };
             let [results, releases] = [results, releases].map(|it| u16::from_be_bytes(it) as usize);
             clear.digests = take(results * size_of::<Digest>())?.as_chunks().0;
             clear.releases = take(releases * Release::BYTES)?.as_chunks().0;
         }
-        Some((&self.bytes[..self.bytes.len() - rest.len()], clear, rest))
+        Some((&bytes[..bytes.len() - rest.len()], clear, rest))
     }
 
     pub fn attachments(&self) -> &'a [u8] {
@@ -123,7 +158,7 @@ impl<'a> Entry<'a> {
         self.clear().releases.iter().filter_map(|bytes| Release::decode(bytes))
     }
 
-    /// Returns the first entry, and the bytes after it. Only its worker can tell if it is genuine.
+    /// Returns the first entry, and the bytes after it. It checks no signature.
     pub fn parse(bytes: &'a [u8]) -> Result<(Self, &'a [u8]), DecodeError> {
         let split = || {
             let (&[version], rest) = bytes.split_first_chunk()?;
@@ -134,10 +169,18 @@ impl<'a> Entry<'a> {
             let len = u32::from_be_bytes(*len) as usize;
             let (bytes, rest) = bytes.split_at_checked(Self::len_of(bytes)?)?;
             let (term, seq) = (u64::from_be_bytes(*term), u64::from_be_bytes(*seq));
-            (len >= OVERHEAD_BYTES).then_some((version, Self { term, seq, previous, bytes }, rest))
+            (len >= OVERHEAD_BYTES + Self::signature_len(version)).then_some((
+                version,
+                Self { term, seq, previous, bytes },
+                rest,
+            ))
         };
         match split() {
-            Some((Self::PLAIN..=Self::WITH_RESULTS, entry, rest)) => Ok((entry, rest)),
+            Some((version, entry, rest))
+                if (Self::PLAIN..=Self::WITH_RESULTS).contains(&(version & !Self::SIGNED)) =>
+            {
+                Ok((entry, rest))
+            }
             Some((version, ..)) => Err(DecodeError::Version(version)),
             None => Err(DecodeError::Malformed("truncated journal entry".into())),
         }
@@ -146,12 +189,21 @@ impl<'a> Entry<'a> {
     /// Hashes the header, the tag and the nonce. The tag stands for the ciphertext, since nobody
     /// but the worker can make another that fits it.
     pub fn link(&self) -> Hash {
-        let trailer = &self.bytes[self.bytes.len() - OVERHEAD_BYTES..];
+        let bytes = self.before_signature();
+        let trailer = &bytes[bytes.len() - OVERHEAD_BYTES..];
         Hash::labelled("sealrun/1/entry", &[&self.bytes[..Self::HEADER_BYTES], trailer])
     }
 
     pub fn position(&self) -> Position {
         Position { term: self.term, seq: self.seq, link: self.link() }
+    }
+
+    fn before_signature(&self) -> &'a [u8] {
+        &self.bytes[..self.bytes.len() - Self::signature_len(self.bytes[0])]
+    }
+
+    fn signature_len(version: u8) -> usize {
+        if version & Self::SIGNED == 0 { 0 } else { Self::SIGNATURE_BYTES }
     }
 
     fn clear(&self) -> Clear<'a> {

@@ -1,0 +1,112 @@
+//! A mirror's part in the handovers of one log.
+
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{
+    Address, Identity,
+    handover::{Ballot, Chain, Consent, Holding, Offer, Promise, Receipt, Reply, Request, Tenure},
+    policy::Seat,
+};
+
+/// It is stored whole, outlives the log, and must be synced before any reply is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Acceptor {
+    #[n(0)]
+    chain: Chain,
+    /// These three are about the chain's newest set.
+    #[n(1)]
+    promised: Option<Ballot>,
+    #[n(2)]
+    signed: Option<(Ballot, Offer)>,
+    #[n(3)]
+    is_filled: bool,
+}
+
+/// What the mirror knows as it answers.
+pub struct Asked<'a> {
+    pub mirror: &'a Identity,
+    /// Who is known to have sent the request.
+    pub sender: Address,
+    pub holding: Holding,
+    /// Whether the relay lists this mirror, or ever has. One that has been lost since it was
+    /// offered must still pass, or its offer could be neither signed nor dropped.
+    pub is_in_pool: &'a dyn Fn(&Seat) -> bool,
+}
+
+impl Acceptor {
+    /// What a mirror holds once it has learnt this worker's chain, or `None` if that changes nothing.
+    pub fn learn(held: Option<&Self>, worker: Address, chain: &Chain) -> Option<Self> {
+        if held.is_some_and(|it| !chain.replaces(&it.chain)) || !chain.is_genuine(worker) {
+            return None;
+        }
+        let chain = chain.clone();
+        Some(match held.filter(|it| it.tenure().set == chain.newest().id) {
+            Some(same) => Self { chain, ..same.clone() },
+            None => Self { chain, promised: None, signed: None, is_filled: false },
+        })
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        let (set, handovers) = (self.chain.newest().id, self.chain.handovers());
+        Tenure { set, sealed: self.promised, handovers }
+    }
+
+    /// Whether the mirror must keep its copy, as a member or for a handover that is undecided.
+    pub fn needs_copy(&self, mirror: Address) -> bool {
+        self.is_filled || self.chain.newest().names(mirror)
+    }
+
+    /// The request's chain must have been learnt. A fill comes here only once the mirror has copied
+    /// all that it can of what is asked.
+    pub fn handle(&mut self, request: &Request, asked: &Asked) -> Reply {
+        let set = self.chain.newest();
+        let about = match request {
+            Request::Sign(id, ..) => Some(*id),
+            _ => request.chain().map(|chain| chain.newest().id),
+        };
+        if about < Some(set.id) {
+            return Reply::Chain(self.chain.clone());
+        }
+        let may_propose = asked.sender == self.chain.worker() || set.names(asked.sender);
+        let is_member = set.names(asked.mirror.address());
+        match request {
+            _ if about > Some(set.id) => Reply::Refused,
+            Request::Ask | Request::Learn(_) => Reply::Learnt(set.id),
+            _ if !may_propose => Reply::Refused,
+            Request::Fill(_, _, fill) if !asked.holding.meets(fill) => Reply::Busy,
+            Request::Fill(_, ballot, _) => {
+                self.is_filled = true;
+                Reply::Receipt(*ballot, Receipt::new(asked.mirror, &self.chain, asked.holding.boot))
+            }
+            _ if !is_member => Reply::Refused,
+            Request::Seal(_, ballot) | Request::Sign(_, ballot, _)
+                if let Some(higher) = self.promised.filter(|promised| promised > ballot) =>
+            {
+                Reply::Outbid(*ballot, higher)
+            }
+            Request::Seal(_, ballot) => {
+                self.promised = Some(*ballot);
+                let signed = self.signed.clone();
+                Reply::Promise(*ballot, Promise { holding: asked.holding, signed })
+            }
+            Request::Sign(_, ballot, offer) => self.sign(*ballot, offer, asked),
+        }
+    }
+
+    fn sign(&mut self, ballot: Ballot, offer: &Offer, asked: &Asked) -> Reply {
+        let is_known =
+            |seat: &Seat| self.chain.newest().seats.contains(seat) || (asked.is_in_pool)(seat);
+        let is_trusted = offer.endorsement.is_some()
+            || self.signed.as_ref().is_some_and(|(_, earlier)| earlier.set == offer.set)
+            || offer.set.seats.iter().all(is_known);
+        if !is_trusted || !self.chain.admits(offer) {
+            return Reply::Refused;
+        }
+        (self.promised, self.signed) = (Some(ballot), Some((ballot, offer.clone())));
+        let consent = Consent::new(asked.mirror, &self.chain, ballot, &offer.set);
+        Reply::Consent(ballot, asked.holding.boot, consent)
+    }
+}
