@@ -9,6 +9,9 @@ Both last until that node returns or is forgotten. Nothing is lost or run twice.
 **Cause.** It is the price of [doubting a rebooted disk](../snapshots.md), which ended two ways to run a job twice.
 
 **Done.** The hosting guide, `relay status` and a fleet command's error state the cost, and the first two the way out.
+`relay vouch` takes the host's word that a disk was not restored. One record ends the doubt of every log that is only
+unproven, and gives the registers their vote back. A running worker had also to be told, since it keeps its own note of the
+reboot, and would start no reagent until it had heard the node that is down.
 
 **Not built.**
 - A worker whose own memo is current could skip the wait. But one that was switched off has no memo, and a memo does

@@ -117,6 +117,10 @@ impl<D: Disk> Call<'_, D> {
             is_unproven: self
                 .restored()
                 .and((!has_gone_back(self.restore, worker.level_since)).then_some(true)),
+            is_vouched: self
+                .restore
+                .filter(|&doubt| [self.store.index.vouched, worker.level_since] == [Some(doubt); 2])
+                .map(|_| true),
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,

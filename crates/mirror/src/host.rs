@@ -5,11 +5,11 @@ mod control;
 mod halt;
 mod twins;
 
-pub use control::reclaim;
+pub use control::{reclaim, vouch};
 pub use halt::refuse_after_failed_sync;
 
 use crate::{
-    Error, Memos, Mirror, Occupancy, Plan, Reclaim, Settings, Standing, Stats,
+    Error, Memos, Mirror, Occupancy, Settings, Standing, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
     census,
     origin::Origin,
@@ -98,8 +98,11 @@ struct Exchange {
     institutes: Option<BTreeMap<Address, String>>,
     /// A new doubt of the store, which its origin has yet to hold.
     doubt: Option<u64>,
-    reclaim: Option<(Reclaim, oneshot::Sender<Plan>)>,
+    command: Option<Command>,
 }
+
+/// One of the host's, for the mirror's thread.
+type Command = Box<dyn FnOnce(&mut Mirror<RealDisk>, Now) -> Result<(), Error> + Send>;
 
 struct StopOnDrop(Arc<Shared>);
 
@@ -280,11 +283,15 @@ impl Handle {
 
 impl Shared {
     /// Has the mirror's thread carry it out.
-    async fn reclaim(self: &Arc<Self>, order: Reclaim) -> io::Result<Plan> {
-        let (sender, plan) = oneshot::channel();
-        self.exchange().reclaim = Some((order, sender));
+    async fn command<T: Send + 'static>(
+        self: &Arc<Self>,
+        act: impl FnOnce(&mut Mirror<RealDisk>, Now) -> Result<T, Error> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, answer) = oneshot::channel();
+        self.exchange().command =
+            Some(Box::new(|mirror, now| act(mirror, now).map(|it| drop(sender.send(it)))));
         self.wake_by_ref();
-        plan.await.map_err(io::Error::other)
+        answer.await.map_err(io::Error::other)
     }
 
     fn report(&self, mirror: &mut Mirror<RealDisk>, now: Now) {
@@ -359,10 +366,8 @@ fn drive(
             report_at = now.tick + REPORT_INTERVAL;
         }
         mirror.set_standing(shared.exchange().standing);
-        let order = shared.exchange().reclaim.take();
-        if let Some((order, sender)) = order {
-            let _ = sender.send(mirror.reclaim(&order, now)?);
-        }
+        let command = shared.exchange().command.take();
+        command.map_or(Ok(()), |command| command(&mut mirror, now))?;
         mirror.handle_synced(now)?;
         send(&mut mirror, link);
         let mut taken = 0;

@@ -19,9 +19,11 @@ mod standing;
 mod store;
 mod survey;
 
-pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
+pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run, vouch};
 pub use left::LeftQuota;
-pub use machine::{Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
+pub use machine::{
+    Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER, Vouched,
+};
 pub use standing::Standing;
 
 use std::{io, path::PathBuf, time::Duration};
@@ -98,6 +100,8 @@ pub enum Error {
     FailedSync(PathBuf),
     #[error("no mirror has run in {}: check --dir", .0.display())]
     NoFolder(PathBuf),
+    #[error("no mirror is running in {}: start it, and run the command again", .0.display())]
+    NotRunning(PathBuf),
     #[error("run this as the account that owns {}, or while the mirror is running", .0.display())]
     OtherOwner(PathBuf),
     #[error("the running mirror did not carry out the command; run it again: {0}")]

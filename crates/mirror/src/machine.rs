@@ -14,8 +14,8 @@ mod reclaim;
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
-pub use doubt::Memos;
 pub(crate) use doubt::has_gone_back;
+pub use doubt::{Memos, Vouched};
 
 use crate::{
     Error, Settings, Stats,

@@ -178,6 +178,9 @@ pub struct MirrorState {
     /// Set beside that if the mirror knows of no restore, but cannot rule one out after a reboot.
     #[n(17)]
     pub is_unproven: Option<bool>,
+    /// The host has given its word that none of the mirror's reboots so far has hidden a restore.
+    #[n(21)]
+    pub is_vouched: Option<bool>,
     /// How many more bytes of results and inputs it can take from the worker, if there is a limit.
     #[n(8)]
     pub blob_room: Option<u64>,

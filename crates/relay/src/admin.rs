@@ -60,6 +60,8 @@ pub enum Command {
         /// Its URL, as `sealrun relay status` shows it
         url: RelayUrl,
     },
+    /// Give your word that this node's disk was not restored, if it rebooted while another is down
+    Vouch(Folder),
     /// Show what this node keeps for workers that have vanished, and delete it once confirmed
     Reclaim(crate::reclaim::Args),
     /// Show the other nodes, the institutes and the blocked keys that this node knows
@@ -178,6 +180,7 @@ pub fn run(command: Command) -> Result<(), Error> {
             })
         }
         Command::Reclaim(args) => crate::reclaim::run(&args, &Store::open(&args.dir)?.mirror_dir()),
+        Command::Vouch(folder) => crate::vouch::run(&folder.open()?.mirror_dir()),
         Command::Status(report) => status(&report),
         Command::Usage(report) => usage(&report),
         Command::Secret { file } => {

@@ -135,7 +135,8 @@ impl fmt::Display for Obstacle {
             Self::Silent(nodes) => write!(
                 out,
                 "there is no word from {}. If another node has rebooted, fleets and starting \
-                 workers wait. Start it, or if it is gone for good, run `sealrun relay forget URL`",
+                 workers wait until you run `sealrun relay vouch` there. Start it, or if it is gone \
+                 for good, run `sealrun relay forget URL`",
                 nodes.join(", ")
             ),
             Self::Uncounted(nodes) => {

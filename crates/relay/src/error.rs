@@ -62,6 +62,11 @@ pub enum Error {
     OtherPlan,
     #[error("this mirror has no data of {0}, or has heard from it within --silent-for")]
     NotVanished(sealrun_protocol::Address),
+    #[error(
+        "this mirror has seen that its store was copied or restored, so some of that counts only \
+         once the other mirrors have answered. Start them, or give up any that is gone for good"
+    )]
+    Restored,
     #[error(transparent)]
     Mirror(#[from] sealrun_mirror::Error),
     #[error(transparent)]

@@ -15,6 +15,7 @@ pub mod quota;
 pub mod reclaim;
 pub mod router;
 pub mod store;
+pub mod vouch;
 
 pub use args::{Args, run};
 pub use error::Error;

@@ -24,7 +24,7 @@ def case_a_fleet_works_after_each_reboot():
         rig.kill("relay2"), time.sleep(3)
         for node, name in enumerate(["first-reboot", "second-reboot"]):
             rig.off(f"relay{node}", reboot=not CONTROL), rig.start_relay(node)
-            rig.cli("relay", "vouch", "--dir", rig.dir / f"relay{node}", ok=False), time.sleep(3)
+            rig.cli("relay", "vouch", "--dir", rig.dir / f"relay{node}"), time.sleep(3)
             run_everything(rig, name, "15s")
 
 

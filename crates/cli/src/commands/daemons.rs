@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use sealrun_mirror::{Config, Host};
-use sealrun_relay::{node, reclaim};
+use sealrun_relay::{node, reclaim, vouch};
 use tokio::sync::watch;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
@@ -48,6 +48,12 @@ pub struct Mirror {
 enum MirrorCommand {
     /// Show what the mirror keeps for workers that have vanished, and delete it once confirmed
     Reclaim(reclaim::Args),
+    /// Give your word that the mirror's disk was not restored, if it rebooted while another is down
+    Vouch {
+        /// The mirror's folder
+        #[arg(long, value_name = "D")]
+        dir: PathBuf,
+    },
 }
 
 pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
@@ -58,8 +64,10 @@ pub async fn relay(args: sealrun_relay::Args, format: Format) -> Result<()> {
 
 pub async fn mirror(args: Mirror, format: Format) -> Result<()> {
     start_log(format)?;
-    if let Some(MirrorCommand::Reclaim(args)) = args.command {
-        return Ok(reclaim::run(&args, &args.dir)?);
+    match args.command {
+        Some(MirrorCommand::Reclaim(args)) => return Ok(reclaim::run(&args, &args.dir)?),
+        Some(MirrorCommand::Vouch { dir }) => return Ok(vouch::run(&dir)?),
+        None => {}
     }
     node::raise_file_limit();
     crate::os::survive_file_limit();

@@ -56,6 +56,8 @@ impl Leader {
         self.review_memory(manifest, mirrors);
         for member in manifest.active() {
             let Some(mut doubt) = self.doubts.get(&member.address).copied() else { continue };
+            let state = mirrors.peers.state(member.address).filter(|_| !doubt.is_restored);
+            doubt.call.take_if(|_| state.is_some_and(|it| it.is_vouched.is_some()));
             doubt.call.take_if(|call| self.unheard(member, *call, manifest, mirrors).is_empty());
             doubt.call.into_iter().for_each(|call| mirrors.peers.probe_if_stale(call));
             self.doubts.insert(member.address, doubt);

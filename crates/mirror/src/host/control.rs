@@ -1,8 +1,9 @@
-//! How the host's `reclaim` reaches a mirror: by a socket in its private folder if it is running,
-//! and otherwise by opening it. Neither needs room on the disk.
+//! How the host's commands reach a mirror: by a socket in its private folder if it is running.
+//! Otherwise `reclaim` opens it. Neither needs room on the disk.
 
 use super::{Config, Handle, Host, STORE};
-use crate::{Error, Plan, Reclaim, blobs::Blobs};
+use crate::{Error, Plan, Reclaim, Vouched, blobs::Blobs};
+use minicbor::{Decode, Encode};
 use sealrun_protocol::{Now, codec};
 use sealrun_storage::{lock_dir, on_thread};
 use std::{
@@ -23,16 +24,32 @@ use tokio::{
 
 const MAX_COMMAND_BYTES: u64 = 16 << 20;
 const PATIENCE: Duration = Duration::from_secs(10);
+const STARTING: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Encode, Decode)]
+enum Order {
+    #[n(0)]
+    Reclaim(#[n(0)] Reclaim),
+    #[n(1)]
+    Vouch,
+}
+
+/// Gives the mirror that runs in `dir` the host's word that its disk was not restored.
+pub fn vouch(dir: &Path) -> Result<Vouched, Error> {
+    need_store(dir)?;
+    // One that has just been started may have yet to take its lock, and must not find that taken.
+    if connect(dir, STARTING).is_err() && lock_dir(dir)?.is_some() {
+        return Err(Error::NotRunning(dir.into()));
+    }
+    ask(dir, &Order::Vouch).map_err(Error::Unanswered)
+}
 
 /// Says what would go from the mirror in `dir`, and drops it if the order has that plan's code.
 pub fn reclaim(dir: &Path, order: &Reclaim) -> Result<Plan, Error> {
-    if !dir.join(STORE).is_dir() {
-        super::refuse_after_failed_sync(dir)?;
-        return Err(Error::NoFolder(dir.into()));
-    }
+    need_store(dir)?;
     if lock_dir(dir)?.is_none() {
-        return ask(dir, order).map_err(Error::Unanswered);
+        return ask(dir, &Order::Reclaim(order.clone())).map_err(Error::Unanswered);
     }
     // The mirror could not read the files that another account would leave.
     if fs::metadata(dir)?.uid() != fs::metadata("/proc/self")?.uid() {
@@ -61,32 +78,53 @@ pub(super) async fn listen(dir: PathBuf, handle: Handle) -> Infallible {
     }
 }
 
-fn ask(dir: &Path, order: &Reclaim) -> io::Result<Plan> {
-    let folder = File::open(dir)?;
-    // A mirror listens only once it has read its store.
-    let give_up_at = Now::system().tick + 3 * PATIENCE;
-    let mut stream = loop {
+fn need_store(dir: &Path) -> Result<(), Error> {
+    if !dir.join(STORE).is_dir() {
+        super::refuse_after_failed_sync(dir)?;
+        return Err(Error::NoFolder(dir.into()));
+    }
+    Ok(())
+}
+
+fn connect(dir: &Path, patience: Duration) -> io::Result<std::os::unix::net::UnixStream> {
+    let (folder, give_up_at) = (File::open(dir)?, Now::system().tick + patience);
+    loop {
         match std::os::unix::net::UnixStream::connect(socket_path(&folder)) {
             Err(_) if Now::system().tick < give_up_at => thread::sleep(PAUSE),
-            connected => break connected?,
+            connected => return connected,
         }
-    };
+    }
+}
+
+fn ask<T: for<'a> Decode<'a, ()>>(dir: &Path, order: &Order) -> io::Result<T> {
+    // A mirror listens only once it has read its store.
+    let mut stream = connect(dir, 3 * PATIENCE)?;
     stream.write_all(&codec::encode(order))?;
     stream.shutdown(Shutdown::Write)?;
     let mut bytes = Vec::new();
     stream.read_to_end(&mut bytes)?;
-    let answer: Result<Plan, String> = codec::decode(&bytes).map_err(io::Error::other)?;
+    let answer: Result<T, String> = codec::decode(&bytes).map_err(io::Error::other)?;
     answer.map_err(io::Error::other)
 }
 
 async fn answer(mut stream: UnixStream, handle: &Handle) -> io::Result<()> {
     let mut bytes = Vec::new();
     timeout(PATIENCE, (&mut stream).take(MAX_COMMAND_BYTES).read_to_end(&mut bytes)).await??;
-    let order = codec::decode(&bytes).map_err(io::Error::other)?;
-    let (plan, blobs) = (handle.shared.reclaim(order).await?, handle.blobs.clone());
-    // Off the mirror's thread, so that no commit waits for it.
-    let answer = on_thread(move || reclaim_blobs(&blobs, plan).map_err(|it| it.to_string())).await;
-    timeout(PATIENCE, stream.write_all(&codec::encode(&answer))).await?
+    let answer = match codec::decode(&bytes).map_err(io::Error::other)? {
+        Order::Reclaim(order) => {
+            let plan =
+                handle.shared.command(move |mirror, now| mirror.reclaim(&order, now)).await?;
+            // Off the mirror's thread, so that no commit waits for it.
+            let blobs = handle.blobs.clone();
+            let plan = on_thread(move || reclaim_blobs(&blobs, plan)).await;
+            codec::encode(&plan.map_err(|error| error.to_string()))
+        }
+        Order::Vouch => {
+            let vouched = handle.shared.command(|mirror, _| mirror.vouch()).await?;
+            codec::encode(&Ok::<_, String>(vouched))
+        }
+    };
+    timeout(PATIENCE, stream.write_all(&answer)).await?
 }
 
 fn reclaim_offline(mut host: Host, order: &Reclaim) -> Result<Plan, Error> {

@@ -4,6 +4,12 @@
 //! half is drawn anew only when the store is known to have gone back, and the high half every time.
 
 use super::Mirror;
+use crate::{
+    Error, registers,
+    store::{Change, Record},
+};
+use minicbor::{Decode, Encode};
+use sealrun_protocol::{Address, left::is_tray};
 use sealrun_storage::{Disk, Memo};
 
 /// What the machine's memory holds for a mirror.
@@ -14,6 +20,19 @@ pub struct Memos {
     /// Which mirror its node ran last. Workers count a mirror as lost once another has stood in for
     /// it, as when its volume was not mounted.
     pub node: Memo,
+}
+
+/// What came of the host's word that a store was not restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Vouched {
+    #[n(0)]
+    Wholly,
+    /// The mirror has seen for itself that some of it was, and goes on doubting that part.
+    #[n(1)]
+    ButForARestore,
+    #[n(2)]
+    DiskIsFull,
 }
 
 impl Memos {
@@ -51,6 +70,28 @@ impl<D: Disk> Mirror<D> {
         doubt
     }
 
+    /// Takes the host's word that no reboot so far has hidden a restore.
+    pub fn vouch(&mut self) -> Result<Vouched, Error> {
+        let Some(doubt) = self.restore else { return Ok(Vouched::Wholly) };
+        if self.store.is_blocked() {
+            return Ok(Vouched::DiskIsFull);
+        }
+        tracing::warn!("the host has vouched that the mirror's store was not restored");
+        self.store.add(&Record::Change(Address::default(), Change::Vouch(doubt)))?;
+        self.store.write()?;
+        self.begin_audits();
+        let are_registers_sound = self.registers.vouch(&mut self.store)?;
+        let is_restored = self.store.index.workers.iter().any(|(address, log)| {
+            let is_journal = log.bytes > 0 && !is_tray(address) && !registers::is_register(log);
+            is_journal && log.level_since != self.restore
+        });
+        Ok(if is_restored || !are_registers_sound {
+            Vouched::ButForARestore
+        } else {
+            Vouched::Wholly
+        })
+    }
+
     /// A clone has confirmed things in this mirror's name, or will, so it is as good as restored.
     /// Returns the new doubt, which must be kept with the store.
     pub fn doubt_for_twin(&mut self) -> u64 {
@@ -78,7 +119,8 @@ impl<D: Disk> Mirror<D> {
 }
 
 const UNTIL: &str = "Until it has caught up, fleets and starting workers count it only if every \
-    other node answers. If one is gone for good, run `sealrun relay forget URL`";
+    other node answers. If one is gone for good, run `sealrun relay forget URL`. If one is down, and \
+    this disk was not restored, run `sealrun relay vouch`";
 
 /// Whether the store is known to have gone back since a worker settled that earlier doubt.
 pub fn has_gone_back(doubt: Option<u64>, settled: Option<u64>) -> bool {

@@ -24,6 +24,7 @@ pub use values::{has_removed, has_renewed, is_register};
 use crate::{
     Error,
     calls::is_new_redirect,
+    machine::has_gone_back,
     store::{Change, Record, Store},
 };
 use old_claims::OldClaims;
@@ -128,6 +129,17 @@ impl Keeper {
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
         self.restore = restore;
+    }
+
+    /// Gives back the vote that reboots have taken. Returns `false` if a known restore has.
+    pub fn vouch<D: Disk>(&mut self, store: &mut Store<D>) -> Result<bool, Error> {
+        if has_gone_back(self.restore, self.standing.restore) {
+            return Ok(self.peers.is_alone());
+        }
+        self.standing.restore = self.restore;
+        // Its peers did not count what they have read of it so far.
+        self.changes.run = self.changes.run.wrapping_add(1);
+        self.save(store).map(|_| true)
     }
 
     /// A node with no peers votes only for as long as it has none: they may have yet to dial it.

@@ -5,7 +5,7 @@ use super::{
     record::{Change, Location, Place, Placement, Record},
     results::Results,
 };
-use crate::Error;
+use crate::{Error, machine::has_gone_back};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address,
@@ -28,6 +28,9 @@ pub struct Index {
     /// How long this store has been served in all. Unlike a wall clock, it cannot jump.
     #[n(2)]
     pub uptime_ms: u64,
+    /// The last doubt of the store for which the host has vouched.
+    #[n(3)]
+    pub vouched: Option<u64>,
     /// Still to be carried out. A checkpoint waits for that, and a restart finds the later ones.
     #[cbor(skip)]
     pub releases: Vec<(Address, Release)>,
@@ -103,6 +106,12 @@ impl Index {
         else {
             return Ok(());
         };
+        if let &Record::Change(_, Change::Vouch(doubt)) = record {
+            self.vouched = Some(doubt);
+            let unproven = |log: &&mut Worker| !has_gone_back(Some(doubt), log.level_since);
+            self.workers.values_mut().filter(unproven).for_each(|it| it.level_since = Some(doubt));
+            return Ok(());
+        }
         let (worker, live) = (self.workers.entry(*address).or_default(), &mut self.live);
         let used_bytes = worker.used_bytes();
         let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
@@ -166,7 +175,7 @@ impl Index {
                 return Ok(());
             }
             Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),
-            Record::Change(_, Change::Deny(_)) | Record::End => {}
+            Record::Change(_, Change::Deny(_) | Change::Vouch(_)) | Record::End => {}
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);

@@ -81,6 +81,9 @@ pub enum Change {
     /// Under this doubt of the store, the other members have shown the worker's policy to be current.
     #[n(7)]
     Audit(#[n(0)] u64),
+    /// The host has vouched for the whole store under this doubt. It names no worker.
+    #[n(8)]
+    Vouch(#[n(0)] u64),
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }

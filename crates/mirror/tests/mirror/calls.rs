@@ -184,3 +184,24 @@ fn a_restore_is_reported_to_each_worker_until_that_one_has_made_it_good() {
     rig.mirror.set_restore(Some(8));
     assert_eq!(rig.state(0).restored, Some(8));
 }
+
+#[test]
+fn the_hosts_word_ends_the_doubt_of_reboots_but_not_of_a_known_restore() {
+    let (mut rig, doubt) = (Rig::new(small()), |boot: u64, restore: u64| boot << 32 | restore);
+    for who in [0, 1] {
+        rig.call(who, append(1, false), &Chain::default().grown(1, 1, 40).data(1, 1));
+    }
+    rig.mirror.set_restore(Some(doubt(1, 7)));
+    rig.call(0, ToMirror::Level(ballot(1), doubt(1, 7)), &[]);
+    rig.mirror.set_restore(Some(doubt(2, 7)));
+    assert_eq!(rig.mirror.vouch().unwrap(), sealrun_mirror::Vouched::ButForARestore);
+    assert_eq!([0, 1].map(|who| rig.state(who).is_vouched), [Some(true), None]);
+
+    rig.disk.power_loss(0);
+    rig.reopen().unwrap();
+    rig.mirror.set_restore(Some(doubt(2, 7)));
+    assert_eq!([0, 1].map(|who| rig.state(who).restored), [None, Some(doubt(2, 7))]);
+    rig.mirror.set_restore(Some(doubt(3, 7)));
+    let state = rig.state(0);
+    assert_eq!((state.restored, state.is_vouched), (Some(doubt(3, 7)), None));
+}
