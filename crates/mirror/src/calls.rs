@@ -24,6 +24,7 @@ static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
 pub struct Call<'a, D> {
     pub store: &'a mut Store<D>,
     pub gate: &'a Gate,
+    pub mirror: Address,
     pub caller: Address,
     pub number: u64,
     /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
@@ -52,11 +53,13 @@ impl<D: Disk> Call<'_, D> {
     ) -> Result<Option<(Answer, Vec<u8>)>, Error> {
         let answer = match call {
             ToMirror::Probe => Answer::Done,
-            ToMirror::Unknown | ToMirror::Handover(_) => Answer::Unsupported,
+            ToMirror::Unknown => Answer::Unsupported,
             ToMirror::Read(from, held_from) => {
                 return Ok(Some((Answer::Done, self.read(from, held_from)?)));
             }
-            ToMirror::GetRecovery(_) | ToMirror::Left(..) => return Ok(None),
+            ToMirror::GetRecovery(_) | ToMirror::Left(..) | ToMirror::Handover(_) => {
+                return Ok(None);
+            }
             ToMirror::Vote(ballot) if ballot.term <= self.worker().ballot.term => Answer::Done,
             ToMirror::Vote(ballot) => self.under(ballot, |_| Ok(Answer::Done))?,
             ToMirror::Append { ballot, restart, frees, backed_from } => {
@@ -74,10 +77,11 @@ impl<D: Disk> Call<'_, D> {
                 return Ok(None);
             }
             ToMirror::Retire(ballot, successors, at) => self.under(ballot, |call| {
-                let Worker { successors: named, retired_in, bytes, .. } = call.worker();
+                let Worker { successors: named, retired_in, bytes, acceptor, .. } = call.worker();
                 let is_repeat = (named.as_ref(), *retired_in, *bytes)
                     == (Some(&successors), Some(ballot.term), 0);
-                if !call.is_late() && !is_repeat {
+                let is_needed = acceptor.as_ref().is_some_and(|it| it.needs_copy(call.mirror));
+                if !call.is_late() && !is_repeat && !is_needed {
                     call.change(Change::Call(call.number))?;
                     call.change(Change::Retire(successors, Some(at)))?;
                 }
@@ -124,7 +128,7 @@ impl<D: Disk> Call<'_, D> {
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,
-            tenure: None,
+            tenure: worker.acceptor.as_ref().map(|it| it.tenure()),
             redirect: worker.redirect.as_deref().cloned(),
         }
     }

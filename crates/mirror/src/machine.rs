@@ -10,6 +10,7 @@ mod left;
 mod locate;
 mod maintenance;
 mod reclaim;
+mod tenure;
 
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 

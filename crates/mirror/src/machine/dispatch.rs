@@ -98,7 +98,10 @@ impl<D: Disk> Mirror<D> {
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
         let is_redirect = matches!(call, ToMirror::Redirect(_));
         let wall_ms = (call == ToMirror::Probe).then_some(now.wall_ms);
-        let left = match &call {
+        let served = match &call {
+            ToMirror::Handover(request) => {
+                Some((self.serve_workers_request(caller, request, now)?, Vec::new()))
+            }
             ToMirror::Left(ballot, from, done) => {
                 Some(self.serve_left(caller, (*ballot, *from, done.clone()))?)
             }
@@ -108,13 +111,14 @@ impl<D: Disk> Mirror<D> {
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
+            mirror: self.identity.address(),
             caller,
             number,
             room,
             is_repair: self.space.is_repairing(&caller),
             restore: self.restore,
         };
-        let Some((answer, data)) = left.or(context.serve(call, &delivery.data)?) else {
+        let Some((answer, data)) = served.or(context.serve(call, &delivery.data)?) else {
             return self.reject();
         };
         let is_full = answer == Answer::Full;

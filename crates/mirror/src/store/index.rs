@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{Error, machine::has_gone_back};
 use minicbor::{Decode, Encode};
+use sealrun_handover::Acceptor;
 use sealrun_protocol::{
     Address,
     mailbox::{ByteTag, Slip},
@@ -83,6 +84,9 @@ pub struct Worker {
     /// The last doubt of the store under which its policy was shown to be current.
     #[n(16)]
     pub audited_since: Option<u64>,
+    /// `None` until the worker, or another mirror, has shown a chain.
+    #[n(17)]
+    pub acceptor: Option<Box<Acceptor>>,
     /// What it used when it went past its room in order to free some.
     #[cbor(skip)]
     pub overdrawn_from: Option<u64>,
@@ -172,6 +176,12 @@ impl Index {
             // The worker has not been heard, and no reply need wait for this.
             Record::Change(_, Change::Audit(doubt)) => {
                 worker.audited_since = Some(*doubt);
+                return Ok(());
+            }
+            // Mirrors hand over without the worker, which stays unheard.
+            Record::Change(_, Change::Acceptor(acceptor, level)) => {
+                (worker.acceptor, worker.changed_at) = (Some(acceptor.clone()), at.place());
+                worker.level_since = level.or(worker.level_since);
                 return Ok(());
             }
             Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),

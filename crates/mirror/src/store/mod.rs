@@ -20,6 +20,7 @@ use crate::{Error, Settings};
 use index::Index;
 use log::{Log, damage_at};
 use record::Location;
+use sealrun_handover::Acceptor;
 use sealrun_protocol::{Address, Identity, Rng, Secret, codec, mirror::Entry};
 use sealrun_storage::{
     Disk, Reserve,
@@ -117,6 +118,10 @@ impl<D: Disk> Store<D> {
 
     pub fn worker(&self, address: &Address) -> Option<&Worker> {
         self.index.workers.get(address)
+    }
+
+    pub fn acceptor(&self, worker: &Address) -> Option<&Acceptor> {
+        self.worker(worker)?.acceptor.as_deref()
     }
 
     /// Takes effect in memory at once. Nothing may report it until it is synced.

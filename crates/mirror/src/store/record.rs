@@ -8,6 +8,7 @@
 //! An entry with results has 16 added to its kind, and the table of its [`Cells`] ends the payload.
 
 use minicbor::{Decode, Encode};
+use sealrun_handover::Acceptor;
 use sealrun_parcel::{Cells, Row};
 use sealrun_protocol::{
     Address, codec,
@@ -84,6 +85,9 @@ pub enum Change {
     /// The host has vouched for the whole store under this doubt. It names no worker.
     #[n(8)]
     Vouch(#[n(0)] u64),
+    /// With any doubt of the store that its newest set ends.
+    #[n(9)]
+    Acceptor(#[n(0)] Box<Acceptor>, #[n(1)] Option<u64>),
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }
