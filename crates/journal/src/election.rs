@@ -17,18 +17,21 @@ use crate::{
     log::Log,
     manifest::{Manifest, Member, contains},
     mirrors::{
-        Mirrors, Reply, has_gone_back, has_majority, is_believable, knows, meets_every_majority,
+        Mirrors, Reply, Terms, has_gone_back, has_majority, is_believable, is_open, is_sealed,
+        knows, meets_every_majority,
     },
 };
 use fetch::{Fetch, claims_better};
+use sealrun_handover::Plan;
 use sealrun_link::timing;
 use sealrun_protocol::{
     Address, Epoch,
+    handover::SetId,
     mirror::{Ballot, MirrorState, ToMirror},
     timers::{RIVAL_PATIENCE, RIVAL_PROBE},
 };
 use sealrun_storage::Disk;
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 /// How long a start waits for what would be nice to have: a last mirror's answer, or its log.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -48,6 +51,8 @@ pub(crate) struct Election {
     probe_at: Duration,
     recovering: bool,
     ballot: Option<Ballot>,
+    /// The set in which it has bid.
+    set: SetId,
     bids: u32,
     next_bid_at: Option<Duration>,
     /// When the votes first sufficed, though a better log was still being copied.
@@ -71,6 +76,8 @@ pub(crate) enum Outcome {
 
 /// Whose votes are needed.
 struct Electorate {
+    /// Only members that are open in this set count, unless a new epoch begins.
+    set: SetId,
     /// A majority of each.
     quorums: Vec<Vec<Member>>,
     /// For a new epoch, whose members are the one quorum: all that is left of the old members.
@@ -122,11 +129,20 @@ impl Election {
             self.fetch.advance(log, mirrors)?;
         }
         let manifest = log.manifest().cloned().unwrap_or_default();
+        let manifest = mirrors.updated(&manifest).map_or(manifest, Arc::new);
+        mirrors.seek_later_set(&manifest);
+        // A leader may have won this very term in the earlier set, and keeps it in this one.
+        if mem::replace(&mut self.set, manifest.set_id()) != self.set {
+            (self.ballot, self.counted_at) = (None, None);
+        }
         let up_since = mirrors.peers.link.as_ref();
         let patience_spent =
             up_since.is_ok_and(|&since| mirrors.peers.clock.reached(since + PATIENCE));
         let outcome = match self.electorate(&manifest, log, mirrors, patience_spent) {
-            Ok(electorate) => self.seek_votes(electorate, log, mirrors)?,
+            Ok(electorate) if self.open_set(&electorate, &manifest, log, mirrors) => {
+                self.seek_votes(electorate, &manifest, log, mirrors)?
+            }
+            Ok(_) => self.wait_for("its mirrors to finish handing the journal over".into()),
             Err(_) if self.fetch.is_busy() => self.wait_for_copy(),
             Err(reason) => self.stall(reason),
         };
@@ -167,13 +183,13 @@ impl Election {
         } else if let Some(late) = doubts::late_witnesses(manifest, mirrors) {
             Some(late)
         } else if is_lone {
-            founding::doubt(log, mirrors, &self.losses, patience_spent)
+            founding::doubt(log, mirrors, (&self.losses, self.set), patience_spent)
         } else {
             None
         };
         let witnesses = doubts::witnesses(manifest, mirrors);
         let quorums = manifest.quorums().map(<[Member]>::to_vec).collect();
-        doubt.map_or(Ok(Electorate { quorums, survivors: None, witnesses }), Err)
+        doubt.map_or(Ok(Electorate { set: self.set, quorums, survivors: None, witnesses }), Err)
     }
 
     fn without_quorum<D: Disk>(
@@ -186,7 +202,8 @@ impl Election {
         if self.recovering && log.last().seq == 0 {
             return Err("a mirror that holds this worker's journal".into());
         }
-        if let Some(doubt) = founding::doubt(log, mirrors, &self.losses, patience_spent) {
+        if let Some(doubt) = founding::doubt(log, mirrors, (&self.losses, self.set), patience_spent)
+        {
             return Err(doubt);
         }
         let members = manifest.quorums().flatten();
@@ -199,11 +216,17 @@ impl Election {
         };
         if manifest.quorums().all(|set| meets_every_majority(set, is_sound)) {
             let quorums = vec![survivors.clone()];
-            return Ok(Electorate { quorums, survivors: None, witnesses: survivors });
+            return Ok(Electorate {
+                set: self.set,
+                quorums,
+                survivors: None,
+                witnesses: survivors,
+            });
         }
         match founding::founders(mirrors, &survivors) {
             founders if founders.is_empty() => Err("a mirror to keep the journal on".into()),
             founders => Ok(Electorate {
+                set: self.set,
                 quorums: vec![founders],
                 survivors: Some(survivors),
                 witnesses: Vec::new(),
@@ -211,9 +234,49 @@ impl Election {
         }
     }
 
+    /// Tells members of their set, and finishes its handover if too many have sealed it. False
+    /// while it does that.
+    fn open_set<D: Disk>(
+        &self,
+        electorate: &Electorate,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+    ) -> bool {
+        // An old disk may name a set that never came to be.
+        if electorate.survivors.is_some() || self.fetch.is_busy() {
+            return true;
+        }
+        let is_fit = |m: &&Member| {
+            mirrors.peers.is_answering(m.address)
+                && !mirrors.is_lost(m)
+                && !claims_better(log, mirrors, m.address)
+        };
+        let fit = Vec::from_iter(manifest.members.iter().filter(is_fit));
+        fit.iter().for_each(|member| mirrors.announce_set(manifest, member));
+        let is = |test: fn(&MirrorState, SetId) -> bool, m: &Member| {
+            fit.contains(&m) && mirrors.peers.state(m.address).is_some_and(|it| test(it, self.set))
+        };
+        let is_voter = |m: &Member| is(is_open, m) || is(is_sealed, m);
+        if electorate.is_quorum(|m| is(is_open, m)) || !electorate.is_quorum(is_voter) {
+            return true;
+        }
+        let is_willing = |m: &Member| is_voter(m) && !mirrors.proposer.has_balked(m.address);
+        let has_choice = electorate.is_quorum(is_willing);
+        let voters = fit.iter().filter(|m| if has_choice { is_willing(m) } else { is_voter(m) });
+        let voters = voters.map(|voter| voter.address).collect();
+        let seats = electorate.quorums[0].iter().map(Member::seat).collect();
+        let chain = mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity);
+        let terms =
+            Terms { term: log.term(), mirrors: fit, fill: &|least| least, is_leading: false };
+        mirrors.hand_over(Plan { chain, voters, seats }, terms);
+        false
+    }
+
     fn seek_votes<D: Disk>(
         &mut self,
         electorate: Electorate,
+        manifest: &Manifest,
         log: &mut Log<D>,
         mirrors: &mut Mirrors,
     ) -> Result<Outcome> {
@@ -278,7 +341,13 @@ impl Election {
             return Ok(self.wait_for_copy());
         }
         log.drop_staged()?;
-        Ok(Outcome::Won(Box::new(become_leader(ballot, electorate, log, mirrors))))
+        Ok(Outcome::Won(Box::new(become_leader(
+            ballot,
+            electorate,
+            manifest.clone(),
+            log,
+            mirrors,
+        ))))
     }
 
     fn may_bid<D: Disk>(
@@ -355,12 +424,16 @@ impl Electorate {
         test: impl Fn(&Member, &MirrorState) -> bool,
     ) -> bool {
         let state = mirrors.peers.state(member.address).filter(|_| !mirrors.is_gone(member));
-        state.is_some_and(|state| (knows(state) || self.survivors.is_some()) && test(member, state))
+        let has_say = |state| self.survivors.is_some() || knows(state) && is_open(state, self.set);
+        state.is_some_and(|state| has_say(state) && test(member, state))
     }
 
     fn suffices(&self, mirrors: &Mirrors, test: impl Fn(&Member, &MirrorState) -> bool) -> bool {
-        let counts = |member: &Member| self.counts(mirrors, member, &test);
-        self.quorums.iter().all(|set| has_majority(set, counts))
+        self.is_quorum(|member| self.counts(mirrors, member, &test))
+    }
+
+    fn is_quorum(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        self.quorums.iter().all(|set| has_majority(set, &counts))
             && self.survivors.iter().flatten().chain(&self.witnesses).all(counts)
     }
 
@@ -395,10 +468,14 @@ fn own_mirrors_agree<D: Disk>(log: &Log<D>, mirrors: &Mirrors) -> bool {
 fn become_leader<D: Disk>(
     ballot: Ballot,
     mut electorate: Electorate,
+    mut manifest: Manifest,
     log: &mut Log<D>,
     mirrors: &mut Mirrors,
 ) -> Leader {
-    let mut manifest = log.manifest().map(|last| Manifest::clone(last)).unwrap_or_default();
+    // A set since the log's own was begun by restored mirrors, or by a copy that had lost its quorum.
+    let noted = log.manifest().and_then(|last| last.unvouched);
+    let unvouched = manifest.unvouched.filter(|&set| Some(set) != noted);
+    let was_refounded = unvouched.is_some_and(|set| set.number == 0);
     manifest.change.take_if(|change| !change.joint);
     for member in &mut manifest.members {
         if let Some(node) = mirrors.directory.node_of(member) {
@@ -411,9 +488,11 @@ fn become_leader<D: Disk>(
         !mirrors.is_lost(m) && !mirrors.peers.state(m.address).is_some_and(has_gone_back)
     };
     // They stand in for a restored member, which may be level by now.
-    let do_awaited_remember = manifest.active().filter(|m| manifest.awaits(m)).all(remembers);
-    manifest.awaited = None;
-    let is_remembered = manifest.quorums().all(|set| meets_every_majority(set, remembers));
+    let do_awaited_remember = manifest.awaited.take().iter().flatten().all(|it| {
+        manifest.active().find(|m| m.address == *it).map_or_else(|| is_cleared(it), remembers)
+    });
+    let is_remembered =
+        manifest.quorums().all(|set| meets_every_majority(set, remembers)) && unvouched.is_none();
     let is_vouched = manifest.unheard.take().iter().flatten().all(is_cleared)
         && do_awaited_remember
         && electorate.survivors.is_none()
@@ -423,7 +502,7 @@ fn become_leader<D: Disk>(
     let mut founders = Vec::new();
     // What such a log calls queued may have run.
     let is_behind = currency::is_behind(&log.memo, log.last());
-    if electorate.survivors.is_some() || is_behind {
+    if electorate.survivors.is_some() || was_refounded || is_behind {
         if !log.is_new() {
             tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
         }
@@ -434,12 +513,15 @@ fn become_leader<D: Disk>(
     }
     if let Some(survivors) = &electorate.survivors {
         manifest.first_seq = manifest.first_seq.max(1);
+        manifest.set = Some(manifest.set_id().next_root(ballot.term, ballot.candidate));
+        manifest.unvouched = manifest.set;
         let former = manifest.former.clone();
         let holds_data = |old: &Member| contains(survivors, old.address) || former.contains(old);
         manifest.settle_on(electorate.quorums.remove(0), holds_data);
         founders.extend(manifest.members.iter().map(|member| member.address));
         founders.retain(|&address| mirrors.peers.is_answering(address));
     }
+    manifest.set = manifest.joint().is_none().then(|| manifest.set_id());
     let first_entry = log.append_manifest(ballot.term, manifest);
     Leader::new(ballot, first_entry, founders, mirrors.peers.clock.now())
 }

@@ -98,7 +98,12 @@ impl<D: Disk> Journal<D> {
             peers.retain(|address| named(address) || directory.find(address).is_some());
             peers.probe_all();
         }
-        match (peers.handle_link(event), &mut self.role) {
+        let reply = peers.handle_link(event);
+        if let Some(reply) = &reply {
+            self.mirrors.sets.handle_reply(reply, self.mirrors.peers.identity.address());
+            self.mirrors.proposer.handle_reply(reply);
+        }
+        match (reply, &mut self.role) {
             (Some(reply), Role::Candidate(election)) => {
                 election.handle_reply(&reply, &mut self.log, &self.mirrors)?
             }
@@ -239,7 +244,7 @@ impl<D: Disk> Journal<D> {
     fn has_room_unless(&self, lacks: fn(&MirrorState) -> bool) -> bool {
         let state = |address| self.mirrors.peers.state(address);
         let roomy = |set| has_majority(set, |m| !state(m.address).is_some_and(lacks));
-        self.log.manifest().is_none_or(|manifest| manifest.quorums().all(roomy))
+        self.log.manifest().is_none_or(|manifest| roomy(&manifest.members))
             && self.has_room_on_disk()
     }
 
@@ -305,8 +310,7 @@ impl<D: Disk> Journal<D> {
         let Mirrors { peers, filled, filled_after, .. } = &self.mirrors;
         let state = |member: &Member| peers.state(member.address);
         let room = |member| state(member).map_or(0, |state| state.blob_room.unwrap_or(u64::MAX));
-        let set = self.log.manifest().and_then(|manifest| manifest.quorums().last());
-        let set = set.unwrap_or_default();
+        let set = self.log.manifest().map_or(&[][..], |manifest| &manifest.members);
         let of_majority = quorum::reached(Vec::from_iter(set.iter().map(room))).unwrap_or(0);
         let answering = || set.iter().filter(|member| peers.is_answering(member.address));
         let is_filled = |member: &Member| {
@@ -347,16 +351,14 @@ impl<D: Disk> Journal<D> {
 
     /// The mirrors that should hold results.
     pub fn mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
-        let set = self.log.manifest().and_then(|manifest| manifest.quorums().last());
-        set.unwrap_or_default().iter().map(|member| &member.keys)
+        let members = self.log.manifest().into_iter().flat_map(|manifest| &manifest.members);
+        members.filter_map(|member| member.keys.as_ref())
     }
 
-    /// Mirrors that have left or are leaving, and may still be the only ones to hold a result.
+    /// Mirrors that have left, and may still be the only ones to hold a result.
     pub fn former_mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
-        let manifest = self.log.manifest().into_iter();
-        let known = manifest.flat_map(|manifest| manifest.former.iter().chain(&manifest.members));
-        let is_out = |member: &&Member| self.mirrors().all(|keys| *keys != member.keys);
-        known.filter(is_out).filter(|it| !self.mirrors.is_gone(it)).map(|member| &member.keys)
+        let former = self.log.manifest().into_iter().flat_map(|manifest| &manifest.former);
+        former.filter(|it| !self.mirrors.is_gone(it)).filter_map(|member| member.keys.as_ref())
     }
 
     /// Reports that a quorum of these mirrors holds each result. Once they are [`Self::mirrors`],

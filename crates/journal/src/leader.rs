@@ -1,6 +1,7 @@
 //! The holder of a term: it decides what is committed, and notices when it has been replaced.
 
 mod feed;
+mod handover;
 mod losses;
 mod membership;
 mod placement;
@@ -12,7 +13,7 @@ use crate::{
     election::ask_for_proof,
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, REPLICATION_FACTOR, Reply, has_majority, is_believable, knows},
+    mirrors::{Mirrors, REPLICATION_FACTOR, Reply, has_majority, is_believable, is_open, knows},
 };
 use feed::Feed;
 use losses::Loss;
@@ -34,8 +35,6 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// The record of this term. Nothing is committed by counting copies until it is.
     first_entry: u64,
-    /// The entry of this term from which both sets of a change have had a say.
-    joint_seq: u64,
     /// Mirrors with no knowledge that may be filled. Any other must join through a change.
     admitted: BTreeSet<Address>,
     feed: Feed,
@@ -73,7 +72,6 @@ impl Leader {
         Self {
             ballot,
             first_entry,
-            joint_seq: first_entry,
             admitted: founders.into_iter().collect(),
             feed: Feed::default(),
             membership: Membership::new(now),
@@ -102,18 +100,16 @@ impl Leader {
         }
     }
 
-    /// The last entry that is on this disk and on a majority of each set, or 0.
+    /// The last entry that is on this disk and on a majority of the members, or 0.
     pub fn committed<D: Disk>(&self, manifest: &Manifest, log: &Log<D>, mirrors: &Mirrors) -> u64 {
-        // Survivors may stand in for a set that is being left, never for the one that stays.
-        let staying = manifest.quorums().last().map_or(0, |set| self.on_majority(set, mirrors));
-        let committed = staying.min(self.agreed(manifest, log, mirrors));
-        if committed >= self.first_entry { committed } else { 0 }
+        let committed = self.on_majority(manifest, mirrors).min(log.synced());
+        if committed >= self.first_entry && manifest.joint().is_none() { committed } else { 0 }
     }
 
     pub fn reaches_majority(&self, manifest: &Manifest, mirrors: &Mirrors, now: Duration) -> bool {
         let follows =
             |m: &Member| mirrors.peers.is_reachable(m.address, now) && self.counted(m, mirrors) > 0;
-        manifest.quorums().all(|set| has_majority(set, follows))
+        has_majority(&manifest.members, follows)
     }
 
     pub fn handle_reply<D: Disk>(
@@ -146,10 +142,9 @@ impl Leader {
             |m: &Member| mirrors.peers.state(m.address).is_some_and(|s| s.ballot.term > term);
         let ahead = |m: &Member| ahead(m) && !mirrors.dead.contains(&m.address);
         let usable = |m: &Member| !ahead(m) && !self.is_lost(m, mirrors);
-        let blocked = |set: &[Member]| set.iter().any(ahead) && !has_majority(set, usable);
         if self.rival_proven {
             return Standing::Deposed;
-        } else if manifest.quorums().any(blocked) {
+        } else if manifest.members.iter().any(ahead) && !has_majority(&manifest.members, usable) {
             return Standing::Blocked;
         }
         let within_reach = |(address, state): (Address, &MirrorState)| {
@@ -176,7 +171,7 @@ impl Leader {
                 mirrors.peers.get(m.address).is_some_and(|p| p.heard_at >= since + RIVAL_PATIENCE);
             fresh && self.matched(m, mirrors) > 0
         };
-        match manifest.quorums().all(|set| has_majority(set, confirms)) {
+        match has_majority(&manifest.members, confirms) {
             true => Standing::Outbid,
             false => Standing::Secure,
         }
@@ -199,7 +194,7 @@ impl Leader {
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
         let committed = self.committed(&manifest, log, mirrors);
-        // A change of members needs two majorities, so all are counted on.
+        // A handover needs a majority of two sets, so all are counted on.
         let quorum = if manifest.change.is_some() {
             usize::MAX
         } else {
@@ -224,11 +219,20 @@ impl Leader {
             self.head = Some((log.position(first_seq)?, log.manifest_seq()));
         }
 
+        self.hand_over(&manifest, log, mirrors);
         for member in followers {
+            if contains(&manifest.members, member.address) {
+                mirrors.announce_set(&manifest, member);
+            }
             let level = self.level_call(member, (&manifest, log.manifest_seq()), mirrors);
             let state = mirrors.peers.state(member.address);
             if let Some(call) = level.or_else(|| self.trim_call(state?)) {
                 mirrors.peers.request(member, call);
+            }
+        }
+        for old in &manifest.former {
+            if mirrors.peers.state(old.address).is_some_and(knows) && !mirrors.is_gone(old) {
+                mirrors.announce_set(&manifest, old);
             }
         }
         if manifest.change.is_none() && committed >= log.manifest_seq() {
@@ -245,20 +249,28 @@ impl Leader {
     /// Like [`Self::committed`], but where lost members make a majority impossible, the
     /// survivors do. This is what lets a live worker replace them.
     fn agreed<D: Disk>(&self, manifest: &Manifest, log: &Log<D>, mirrors: &Mirrors) -> u64 {
-        let agreed_in = |set: &[Member]| {
-            if has_majority(set, |member| !self.is_lost(member, mirrors)) {
-                return self.on_majority(set, mirrors);
-            }
-            self.agreed_by_survivors(set, mirrors)
+        let agreed = match has_majority(&manifest.members, |it| !self.is_lost(it, mirrors)) {
+            true => self.on_majority(manifest, mirrors),
+            false => self.survivors(&manifest.members, mirrors).map_or(0, |all| {
+                all.iter().map(|member| self.counted(member, mirrors)).min().unwrap_or(u64::MAX)
+            }),
         };
-        manifest.quorums().map(agreed_in).fold(log.synced(), u64::min)
+        agreed.min(log.synced())
     }
 
-    fn on_majority(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
-        quorum::reached(set.iter().map(|member| self.counted(member, mirrors))).unwrap_or(0)
+    fn on_majority(&self, manifest: &Manifest, mirrors: &Mirrors) -> u64 {
+        let held = manifest.members.iter().map(|member| self.counted_in(manifest, member, mirrors));
+        quorum::reached(held).unwrap_or(0)
     }
 
-    /// How far a mirror's word helps to commit.
+    /// Nothing counts in a set that is being handed over, since the next may begin without it.
+    fn counted_in(&self, manifest: &Manifest, member: &Member, mirrors: &Mirrors) -> u64 {
+        let (state, set) = (mirrors.peers.state(member.address), manifest.set_id());
+        let counts = state.is_some_and(|it| is_open(it, set)) && !mirrors.proposer.has_sealed(set);
+        if counts { self.counted(member, mirrors) } else { 0 }
+    }
+
+    /// How far a mirror's word is believed.
     fn counted(&self, member: &Member, mirrors: &Mirrors) -> u64 {
         if self.is_doubted(member, mirrors) { 0 } else { self.matched(member, mirrors) }
     }
@@ -291,8 +303,13 @@ impl Leader {
     }
 
     fn claims_rival(&self, state: &MirrorState) -> bool {
-        let same_term = state.last.term == self.ballot.term && state.ballot != self.ballot;
+        let same_term = state.last.term == self.ballot.term && !self.owns(state.ballot);
         knows(state) && (state.last.term > self.ballot.term || same_term || self.is_stray(state))
+    }
+
+    /// A mirror that was filled by others has the term, and no candidate.
+    fn owns(&self, ballot: Ballot) -> bool {
+        ballot == self.ballot || ballot == Ballot { candidate: 0, ..self.ballot }
     }
 
     fn is_stray(&self, state: &MirrorState) -> bool {

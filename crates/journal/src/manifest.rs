@@ -4,6 +4,7 @@ use crate::Gap;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, PublicKeys,
+    handover::{Set, SetId},
     policy::{Policy, Rules, Seat, Version},
 };
 
@@ -39,6 +40,12 @@ pub(crate) struct Manifest {
     /// Members that have not answered since another rebooted. Only they can rule out a gap.
     #[n(10)]
     pub unheard: Option<Vec<Address>>,
+    /// Names the members. Earlier releases wrote none.
+    #[n(15)]
+    pub set: Option<SetId>,
+    /// That set's [`Set::gap`], on which the worker has acted.
+    #[n(16)]
+    pub unvouched: Option<SetId>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 
@@ -46,37 +53,51 @@ pub(crate) struct Manifest {
 pub(crate) struct Member {
     #[n(0)]
     pub address: Address,
+    /// `None` for one that mirrors chose, and that the relay has not shown since.
     #[n(1)]
-    pub keys: PublicKeys,
+    pub keys: Option<PublicKeys>,
     /// `None` for a mirror that the lab named itself.
     #[n(2)]
     pub node: Option<String>,
 }
 
+/// The set to which a leader means to hand the log over. Its newcomers are fed meanwhile.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Change {
     #[n(0)]
     pub target: Vec<Member>,
-    /// Whether a majority of `target` is needed too. Until then its newcomers are only filled.
+    /// Only earlier releases set it. A start then needs a majority of `target` too.
     #[n(1)]
     pub joint: bool,
 }
 
 impl Manifest {
-    /// The sets from each of which a majority is needed.
+    pub fn set_id(&self) -> SetId {
+        self.set.unwrap_or_default()
+    }
+
+    pub fn set(&self) -> Set {
+        let seats = self.members.iter().map(Member::seat).collect();
+        Set { id: self.set_id(), seats, boots: Vec::new(), gap: self.unvouched }
+    }
+
+    /// The second set of a change that an earlier release left half done.
+    pub fn joint(&self) -> Option<&[Member]> {
+        self.change.as_ref().filter(|change| change.joint).map(|change| &change.target[..])
+    }
+
+    /// The sets from each of which a start needs a majority.
     pub fn quorums(&self) -> impl Iterator<Item = &[Member]> {
-        let joint = self.change.iter().filter(|change| change.joint);
-        [&self.members[..]].into_iter().chain(joint.map(|change| &change.target[..]))
+        [&self.members[..]].into_iter().chain(self.joint())
     }
 
     /// What the mirrors may see of it, if it is the entry with this term and number.
     pub fn policy(&self, version: Version) -> Option<Policy> {
-        let seats =
-            |set: &[Member]| set.iter().map(|it| Seat(it.address, it.node.clone())).collect();
+        let seats = |set: &[Member]| set.iter().map(Member::seat).collect();
         let members = self.quorums().map(seats).collect();
         let former = (!self.former.is_empty()).then(|| seats(&self.former));
-        let first_seq = Some(self.first_seq);
-        Some(Policy { version, members, rules: self.rules.clone()?, former, set: None, first_seq })
+        let (set, first_seq) = (self.set, Some(self.first_seq));
+        Some(Policy { version, members, rules: self.rules.clone()?, former, set, first_seq })
     }
 
     /// The members, and those that a change would add.
@@ -105,7 +126,11 @@ impl Manifest {
 
 impl Member {
     pub fn new(keys: PublicKeys, node: Option<String>) -> Self {
-        Self { address: keys.address(), keys, node }
+        Self { address: keys.address(), keys: Some(keys), node }
+    }
+
+    pub fn seat(&self) -> Seat {
+        Seat(self.address, self.node.clone())
     }
 }
 

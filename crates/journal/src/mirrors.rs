@@ -5,13 +5,18 @@ mod left;
 mod pauses;
 mod peer;
 mod peers;
+mod proposer;
+mod sets;
 
 pub(crate) use directory::Directory;
 pub(crate) use peers::{Peers, Reply};
+pub(crate) use proposer::Terms;
+pub(crate) use sets::{is_open, is_past, is_sealed};
 
 use crate::manifest::Member;
 use pauses::Pauses;
-use sealrun_protocol::{Address, Now, mirror::MirrorState, quorum};
+use sealrun_handover::Plan;
+use sealrun_protocol::{Address, Now, handover::Chain, mirror::MirrorState, quorum};
 use std::collections::BTreeSet;
 
 /// Members in a cluster with at least this many nodes. A smaller one gives a worker one.
@@ -26,6 +31,8 @@ pub(crate) struct Mirrors {
     pub directory: Directory,
     pub pauses: Pauses,
     pub left: left::Left,
+    pub sets: sets::Sets,
+    pub proposer: proposer::Proposer,
     /// By the owner's word.
     pub dead: BTreeSet<Address>,
     /// Those of them that only the disk names. If that is an old one, the word may have been taken back.
@@ -53,6 +60,8 @@ impl Mirrors {
             directory,
             pauses: Pauses::new(now),
             left: Default::default(),
+            sets: Default::default(),
+            proposer: Default::default(),
             dead_on_disk: dead.clone(),
             dead,
             filled: Vec::new(),
@@ -103,6 +112,14 @@ impl Mirrors {
     pub fn watch_all(&mut self) {
         for mirror in self.directory.all().filter(|mirror| !self.dead.contains(&mirror.address)) {
             self.peers.watch(mirror);
+        }
+    }
+
+    /// Takes a handover a step further. Once it is decided, [`Self::updated`] has the new set.
+    pub fn hand_over(&mut self, plan: Plan, terms: Terms) {
+        if let Some(set) = self.proposer.advance(plan, terms, &mut self.peers) {
+            self.sets.decided = Some(Chain::new(&self.peers.identity, set));
+            self.peers.clock.wake_at(self.peers.clock.now());
         }
     }
 

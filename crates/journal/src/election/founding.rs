@@ -4,9 +4,9 @@ use super::fetch::claims_better;
 use crate::{
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, REPLICATION_FACTOR},
+    mirrors::{Mirrors, REPLICATION_FACTOR, is_past},
 };
-use sealrun_protocol::{Address, mirror::Position};
+use sealrun_protocol::{Address, handover::SetId, mirror::Position};
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
 
@@ -68,7 +68,7 @@ pub(super) fn all_were_tried(mirrors: &Mirrors) -> bool {
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
-    losses: &Losses,
+    (losses, set): (&Losses, SetId),
     patience_spent: bool,
 ) -> Option<String> {
     if !mirrors.directory.is_listed() {
@@ -90,7 +90,8 @@ pub(super) fn doubt<D: Disk>(
     let gone = Vec::from_iter(members.filter(|m| mirrors.is_gone(m)).map(|m| m.address));
     addresses.retain(|address| !mirrors.dead.contains(address) && !gone.contains(address));
     let is_fresh = |address| mirrors.peers.get(address).is_some_and(|p| p.answered > losses.call);
-    let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a);
+    let is_ahead = |address| mirrors.peers.state(address).is_some_and(|it| is_past(it, set));
+    let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a) && !is_ahead(a);
     let name = |&address: &Address| match nodes.iter().find(|node| node.holds(address)) {
         Some(node) => format!("node {:?} ({address})", node.name),
         None => address.to_string(),

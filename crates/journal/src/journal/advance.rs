@@ -69,6 +69,9 @@ impl<D: Disk> Journal<D> {
     }
 
     fn lead(&mut self) -> Result<()> {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.follow(&mut self.log, &mut self.mirrors);
+        }
         let (Role::Leader(leader), Some(manifest)) = (&mut self.role, self.log.manifest()) else {
             return Ok(());
         };
@@ -81,7 +84,7 @@ impl<D: Disk> Journal<D> {
         leader.review_losses(manifest, &mut self.mirrors);
         leader.review_doubts(manifest, self.log.last().seq, &mut self.mirrors);
         // What was said of a set is not true of a part of it, which may hold none of a blob.
-        let holding = manifest.quorums().last().unwrap_or_default();
+        let holding = &manifest.members;
         if !self.mirrors.filled.iter().all(|&mirror| contains(holding, mirror)) {
             self.mirrors.filled.clear();
         }

@@ -80,7 +80,7 @@ impl<D: Disk> Journal<D> {
                 && directory.node_of(member).is_none()
                 && !self.mirrors.is_gone(member)
         };
-        let is_stalled = !manifest.quorums().all(|set| has_majority(set, |m| !is_stranger(m)));
+        let is_stalled = !has_majority(&manifest.members, |m| !is_stranger(m));
         let strangers = manifest.active().filter(|member| is_stranger(member));
         (is_stalled && peers.link.is_ok() && directory.is_listed()).then(|| {
             format!(
@@ -133,7 +133,7 @@ impl<D: Disk> Journal<D> {
 
     fn waiting_for(&self, manifest: &Manifest) -> Option<String> {
         let majority = |states: &[MirrorHealth]| {
-            manifest.quorums().all(|set| has_majority(set, |m| states.contains(&self.health(m))))
+            has_majority(&manifest.members, |m| states.contains(&self.health(m)))
         };
         let now = self.mirrors.peers.clock.now();
         let mut awaited = match &self.role {

@@ -5,7 +5,7 @@ use crate::{
     Gap,
     log::Log,
     manifest::{Manifest, Member},
-    mirrors::{Mirrors, has_majority, meets_every_majority},
+    mirrors::{Mirrors, has_majority, is_past, meets_every_majority},
 };
 use sealrun_storage::Disk;
 use std::{mem, time::Duration};
@@ -31,14 +31,14 @@ impl Leader {
         let Mirrors { pauses, peers, .. } = mirrors;
         let follows = |m: &Member| peers.state(m.address).is_some_and(|s| self.held_in(s) > 0);
         pauses.note_followers(manifest, peers, follows);
-        if manifest.quorums().all(|set| has_majority(set, |m| !self.is_lost(m, mirrors))) {
+        if has_majority(&manifest.members, |m| !self.is_lost(m, mirrors)) {
             // A change of node hides a loss for a moment. Only a majority that answers ends it.
             let answers = |m: &Member| {
                 !self.is_lost(m, mirrors)
                     && mirrors.peers.is_reachable(m.address, mirrors.peers.clock.now())
             };
             let since = self.loss.as_ref().map(|loss| loss.since);
-            let since = since.filter(|_| !manifest.quorums().all(|set| has_majority(set, answers)));
+            let since = since.filter(|_| !has_majority(&manifest.members, answers));
             self.loss =
                 since.map(|since| Loss { since, call: None, searched: false, paused: false });
             return;
@@ -54,7 +54,7 @@ impl Leader {
             let peer = mirrors.peers.get(mirror.address);
             let fresh =
                 peer.filter(|peer| peer.answered > call).and_then(|peer| peer.state.as_ref());
-            fresh.is_some_and(|state| !self.claims_rival(state))
+            fresh.is_some_and(|it| !self.claims_rival(it) && !is_past(it, manifest.set_id()))
                 || mirrors.peers.is_silent(mirror.address)
                     && mirrors.peers.clock.reached(since + SEARCH_PATIENCE)
                 || mirrors.dead.contains(&mirror.address)
@@ -71,7 +71,7 @@ impl Leader {
             mirrors.dead.contains(&m.address)
                 || !self.is_lost(m, mirrors) && !self.is_restored(m, mirrors)
         };
-        if manifest.quorums().all(|set| meets_every_majority(set, remembers)) {
+        if meets_every_majority(&manifest.members, remembers) {
             self.has_noted_gap &= self.loss.is_some();
         } else {
             self.is_gap_due |= !mem::replace(&mut self.has_noted_gap, true);
@@ -80,6 +80,10 @@ impl Leader {
 
     pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>) {
         let Some(manifest) = log.manifest().cloned() else { return };
+        // The mirrors may have moved the log by themselves. Nothing commits until that is known.
+        if self.loss.as_ref().is_some_and(|loss| loss.call.is_some() && !loss.searched) {
+            return;
+        }
         if mem::take(&mut self.is_gap_due) && manifest.gap.is_none() {
             let next = Manifest { gap: Some(Gap::Foreign), ..Manifest::clone(&manifest) };
             log.append_manifest(self.term(), next);
@@ -91,9 +95,13 @@ impl Leader {
         self.loss.as_ref().is_some_and(|loss| loss.paused)
     }
 
-    /// The last entry that the survivors of a set agree on, in place of its majority.
-    pub(super) fn agreed_by_survivors(&self, set: &[Member], mirrors: &Mirrors) -> u64 {
-        let Some(loss) = self.loss.as_ref().filter(|loss| loss.searched) else { return 0 };
+    /// Those who must all agree in place of a majority, once every mirror has been asked.
+    pub(super) fn survivors<'a>(
+        &self,
+        set: &'a [Member],
+        mirrors: &Mirrors,
+    ) -> Option<Vec<&'a Member>> {
+        let loss = self.loss.as_ref().filter(|loss| loss.searched)?;
         // Another copy could then start on the survivors' word, and keep the epoch.
         let needs_all = loss.paused || meets_every_majority(set, |m| !self.is_lost(m, mirrors));
         let is_given_up = |member: &Member| {
@@ -103,7 +111,6 @@ impl Leader {
                 mirrors.peers.clock.reached(since.max(loss.since) + SURVIVOR_PATIENCE)
             })
         };
-        let survivors = set.iter().filter(|m| !self.is_lost(m, mirrors) && !is_given_up(m));
-        survivors.map(|member| self.counted(member, mirrors)).min().unwrap_or(u64::MAX)
+        Some(set.iter().filter(|m| !self.is_lost(m, mirrors) && !is_given_up(m)).collect())
     }
 }

@@ -1,6 +1,5 @@
-//! Changing members, in three entries: the target is announced, both sets decide, the target alone.
-//!
-//! Newcomers are filled between the first and the second, so no commit waits for that.
+//! When to change members. A manifest announces the target, its newcomers are fed while commits go
+//! on, and then a [handover](super::handover) makes it the set.
 
 use super::{
     Leader,
@@ -9,7 +8,7 @@ use super::{
 use crate::{
     log::Log,
     manifest::{Change, Manifest, Member, contains},
-    mirrors::{Mirrors, REPLICATION_FACTOR, has_majority, knows},
+    mirrors::{Mirrors, Peers, REPLICATION_FACTOR, has_majority, knows},
 };
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
@@ -25,6 +24,8 @@ const SETTLE: Duration = Duration::from_secs(600);
 /// Moves are spread over these times, so that all workers do not copy at once.
 const DRAIN_SPREAD: Duration = Duration::from_secs(4);
 const BALANCE_SPREAD: Duration = Duration::from_secs(60);
+/// The least time between a handover and one that only unseals a minority.
+const UNSEAL_PAUSE: Duration = Duration::from_secs(2);
 /// A newcomer that is unfit for this long is given up.
 const NEWCOMER_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -41,11 +42,13 @@ pub(super) struct Membership {
     redirect: Option<Redirect>,
 }
 
-/// An announced change whose newcomers are not yet level.
+/// An announced change.
 struct Proposal {
     seq: u64,
     newcomers: Vec<Address>,
     authorised: bool,
+    /// The newcomers have been level.
+    is_ready: bool,
     troubled_since: Option<Duration>,
 }
 
@@ -56,6 +59,18 @@ impl Membership {
 
     pub fn is_authorised(&self) -> bool {
         self.proposal.as_ref().is_none_or(|proposal| proposal.authorised)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| proposal.is_ready)
+    }
+
+    pub fn has_rested(&self, peers: &Peers) -> bool {
+        !self.has_changed || peers.clock.reached(self.changed_at + UNSEAL_PAUSE)
+    }
+
+    pub fn note_change(&mut self, now: Duration) {
+        (self.proposal, self.changed_at, self.has_changed) = (None, now, true);
     }
 }
 
@@ -72,15 +87,10 @@ impl Leader {
                 self.propose(manifest, log, mirrors).or_else(|| self.retire(manifest, log, mirrors))
             }
             Some(Change { target, joint: false }) => self.fill(manifest, target, log, mirrors),
-            Some(Change { target, joint: true }) => {
-                let agreed = self.agreed(manifest, log, mirrors) >= self.joint_seq;
-                agreed.then(|| self.settle(manifest, target, mirrors))
-            }
+            Some(_) => self.leave_joint(manifest, self.agreed(manifest, log, mirrors), mirrors),
         };
         if let Some(next) = next {
-            let joint = next.change.as_ref().is_some_and(|change| change.joint);
-            let seq = log.append_manifest(self.ballot.term, next);
-            self.joint_seq = if joint { seq } else { self.joint_seq };
+            log.append_manifest(self.ballot.term, next);
             // The entry may be all that the next step needs.
             mirrors.peers.clock.wake_at(mirrors.peers.clock.now());
         }
@@ -133,8 +143,13 @@ impl Leader {
         mirrors.filled.retain(|address| !newcomers.contains(address));
         tracing::info!(?newcomers, members = target.len(), "changing mirrors");
         let seq = log.last().seq + 1;
-        self.membership.proposal =
-            Some(Proposal { seq, newcomers, authorised: false, troubled_since: None });
+        self.membership.proposal = Some(Proposal {
+            seq,
+            newcomers,
+            authorised: false,
+            is_ready: false,
+            troubled_since: None,
+        });
         Some(Manifest { change: Some(Change { target, joint: false }), ..manifest.clone() })
     }
 
@@ -182,12 +197,10 @@ impl Leader {
             && target.len() == manifest.members.len()
             && target.iter().all(|m| contains(&manifest.members, m.address))
         {
-            return Some(self.settle(manifest, target, mirrors));
+            self.membership.note_change(mirrors.peers.clock.now());
+            return Some(Manifest { change: None, ..manifest.clone() });
         }
-        if ready && has_majority(target, level) {
-            let change = Some(Change { target: target.to_vec(), joint: true });
-            return Some(Manifest { change, ..manifest.clone() });
-        }
+        proposal.is_ready |= ready && has_majority(target, level);
         let troubled = |m: &Member| match is_new(&m) {
             true if placement::is_unfit(mirrors, m.address, self.ballot.term) => true,
             new => (proposal.authorised || !new) && self.is_lost(m, mirrors),
@@ -203,14 +216,6 @@ impl Leader {
         }
         self.membership.proposal = Some(Proposal { troubled_since: since, ..proposal });
         None
-    }
-
-    fn settle(&mut self, manifest: &Manifest, target: &[Member], mirrors: &Mirrors) -> Manifest {
-        self.membership.changed_at = mirrors.peers.clock.now();
-        self.membership.has_changed = true;
-        let mut next = manifest.clone();
-        next.settle_on(target.to_vec(), |old| !mirrors.is_gone(old));
-        next
     }
 
     /// Keeps the addresses of the lab's own mirrors on each of the relay's, whose disks may all have

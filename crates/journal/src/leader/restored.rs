@@ -10,7 +10,7 @@ use crate::{
     Gap,
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, has_gone_back, knows},
+    mirrors::{Mirrors, has_gone_back, has_majority, is_past, is_sealed, knows},
 };
 use sealrun_protocol::mirror::ToMirror;
 use sealrun_storage::Disk;
@@ -152,11 +152,17 @@ impl Leader {
         manifest: &'a Manifest,
         mirrors: &Mirrors,
     ) -> Vec<&'a Member> {
+        let set = manifest.set_id();
+        let counts_nothing = mirrors.proposer.has_sealed(set)
+            || !has_majority(&manifest.members, |it| !self.is_lost(it, mirrors));
         let follows_no_other = |member: &Member| {
             let peer = mirrors.peers.get(member.address).filter(|peer| peer.answered > call);
             peer.and_then(|peer| peer.state.as_ref()).is_some_and(|state| {
-                (state.ballot == self.ballot || state.ballot.term < self.ballot.term)
+                (self.owns(state.ballot) || state.ballot.term < self.ballot.term)
                     && !self.claims_rival(state)
+                    && !is_past(state, set)
+                    // Another copy may run in the set that follows.
+                    && (!is_sealed(state, set) || counts_nothing)
             })
         };
         let others = manifest.quorums().flatten().filter(|it| it.address != doubted.address);

@@ -73,17 +73,15 @@ impl Mirrors {
                 && !self.is_lost(mirror)
                 && !self.is_unread(mirror)
         };
-        let has_read = |set: &[Member]| {
-            !set.iter().any(|mirror| self.is_unread(mirror)) || has_majority(set, is_read)
-        };
-        manifest.quorums().all(has_read)
+        let set = &manifest.members;
+        !set.iter().any(|mirror| self.is_unread(mirror)) || has_majority(set, is_read)
     }
 
     /// A new member has none of the left cancels, so a later majority might miss one. A set that
     /// cannot commit must not wait, since nothing is recorded until it has changed.
     pub fn awaits_left(&self, manifest: &Manifest) -> bool {
         (self.left.is_unrecorded || !self.has_read_left(manifest, 0))
-            && manifest.quorums().all(|set| has_majority(set, |mirror| !self.is_lost(mirror)))
+            && has_majority(&manifest.members, |mirror| !self.is_lost(mirror))
     }
 
     /// By its last word.
@@ -91,7 +89,7 @@ impl Mirrors {
         self.newest_left(mirror).is_some()
     }
 
-    fn is_unread(&self, mirror: &Member) -> bool {
+    pub fn is_unread(&self, mirror: &Member) -> bool {
         let read = || self.left.trays.get(&mirror.address)?.read;
         self.newest_left(mirror).is_some_and(|newest| !read().is_some_and(|it| it.covers(newest)))
     }

@@ -58,7 +58,7 @@ impl Pauses {
             peers.get(m.address).is_some_and(|peer| Some(peer.answered) > self.paused_after)
         };
         let counts = |m: &Member| peers.is_answering(m.address) && is_fresh(m) && follows(m);
-        if manifest.quorums().all(|set| has_majority(set, counts)) {
+        if has_majority(&manifest.members, counts) {
             let members = manifest.active().filter(|member| counts(member));
             self.members_ahead_ms = members.filter_map(|m| peers.get(m.address)?.ahead_ms).max();
             self.paused_after = None;

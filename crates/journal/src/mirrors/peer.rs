@@ -41,7 +41,9 @@ pub(crate) struct Peer {
     pub(super) deadline: Option<Duration>,
     /// Nothing has happened since its last reply to suggest asking again.
     pub(super) current: bool,
-    pub(super) request: Option<Request>,
+    request: Option<Request>,
+    /// A handover's requests neither wait for the others nor displace them.
+    handover: Option<Request>,
     unanswered: VecDeque<(u64, Duration)>,
     round_trip: RttEstimator,
     rush_ends_at: Duration,
@@ -108,12 +110,24 @@ impl Peer {
         (self.strikes, self.silent_since, self.heard_at, self.current) = (0, None, now, true);
         self.deadline =
             (!self.unanswered.is_empty()).then(|| now + self.timeout(now, Duration::MAX));
-        let request = self.request.as_mut().filter(|request| request.calls.contains(&reply.call));
-        let Some(request) = request else { return false };
-        request.calls.clear();
-        request.answered_at = Some(now);
-        request.answers += 1;
-        true
+        let note = |slot: &mut Option<Request>| {
+            slot.as_mut().is_some_and(|request| request.note_reply(reply.call, now))
+        };
+        note(&mut self.handover);
+        note(&mut self.request)
+    }
+
+    pub(super) fn slot(&mut self, message: &ToMirror) -> &mut Option<Request> {
+        if matches!(message, ToMirror::Handover(_)) {
+            &mut self.handover
+        } else {
+            &mut self.request
+        }
+    }
+
+    /// The oldest call that may still be answered.
+    pub(super) fn oldest_call(&self) -> Option<u64> {
+        self.unanswered.front().map(|&(call, _)| call)
     }
 
     /// Whether it has come back from its reboot with less than it had confirmed, as it cannot know.
@@ -162,8 +176,12 @@ impl Peer {
 }
 
 impl Request {
-    /// Whether a call made after its last copy has been answered.
-    pub fn is_overtaken(&self, peer: &Peer) -> bool {
-        peer.unanswered.front().map(|(call, _)| call) > self.calls.back()
+    fn note_reply(&mut self, call: u64, now: Duration) -> bool {
+        let is_first_answer = self.calls.contains(&call);
+        if is_first_answer {
+            self.calls.clear();
+            (self.answered_at, self.answers) = (Some(now), self.answers + 1);
+        }
+        is_first_answer
     }
 }

@@ -214,10 +214,11 @@ impl Peers {
             return;
         }
         let peer = self.peers.entry(mirror.address).or_default();
-        let due = match &peer.request {
+        let (is_waiting, oldest_call) = (peer.is_waiting(), peer.oldest_call());
+        let due = match &*peer.slot(&message) {
             // Under steady appends the mirror is never idle, so a lost copy shows by later replies.
             Some(open @ Request { answered_at: None, .. }) => {
-                !peer.is_waiting() || open.is_overtaken(peer)
+                !is_waiting || oldest_call > open.calls.back().copied()
             }
             Some(Request { message: last, answered_at: Some(at), answers, .. })
                 if *last == message =>
@@ -230,7 +231,7 @@ impl Peers {
             return;
         }
         let call = self.send(&[mirror], &message, Bytes::new());
-        let slot = &mut self.peers.entry(mirror.address).or_default().request;
+        let slot = self.peers.entry(mirror.address).or_default().slot(&message);
         slot.take_if(|request| request.message != message);
         let calls = VecDeque::new();
         let request = slot.get_or_insert(Request { message, calls, answered_at: None, answers: 0 });
@@ -249,8 +250,9 @@ impl Peers {
         for mirror in mirrors {
             let peer = self.peers.entry(mirror.address).or_default();
             if peer.session.is_none() {
-                // Malformed keys leave the call unsent, so the mirror counts as silent.
-                peer.session = Initiator::new(&self.identity, &mirror.keys, &mut self.rng).ok();
+                // Unknown or malformed keys leave the call unsent, so the mirror counts as silent.
+                let open = |keys| Initiator::new(&self.identity, keys, &mut self.rng).ok();
+                peer.session = mirror.keys.as_ref().and_then(open);
                 peer.state_counter = None;
             }
             if let Some(session) = &mut peer.session {

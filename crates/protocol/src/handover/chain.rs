@@ -101,7 +101,15 @@ impl Chain {
 
     /// Whether it ends in a later set, or reaches the same one by a shorter way.
     pub fn replaces(&self, other: &Self) -> bool {
-        (self.newest().id, other.handovers()) > (other.newest().id, self.handovers())
+        self.overrides(other.newest())
+            || self.newest().id == other.newest().id && self.handovers() < other.handovers()
+    }
+
+    /// The relay's mirrors can sign for an offer that the worker once made and that lost. So a lab's
+    /// set gives way only to a chain that passes through it, or that the worker began later.
+    pub fn overrides(&self, set: &Set) -> bool {
+        let descends = || self.sets().any(|it| it.id.root == set.id.root);
+        self.newest().id > set.id && (!set.is_labs() || self.anchor.id > set.id || descends())
     }
 
     /// Mirrors begin no handover of such a log. Its worker's next start shortens the chain.

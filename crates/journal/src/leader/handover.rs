@@ -1,0 +1,134 @@
+//! A leader's part in handovers. It keeps its term through them, since every majority of a new set
+//! has a member that was given that term or a higher one.
+
+use super::Leader;
+use crate::{
+    Gap,
+    log::Log,
+    manifest::{Manifest, Member},
+    mirrors::{Mirrors, Terms, has_majority, is_past, is_sealed, knows},
+};
+use sealrun_handover::Plan;
+use sealrun_protocol::{handover::Fill, mirror::MirrorState};
+use sealrun_storage::Disk;
+
+impl Leader {
+    /// Goes on in the newest set that is decided. Call it on every pass, before all else.
+    pub fn follow<D: Disk>(&mut self, log: &mut Log<D>, mirrors: &mut Mirrors) {
+        let Some(manifest) = log.manifest().cloned() else { return };
+        let Some(mut next) = mirrors.updated(&manifest) else {
+            return mirrors.seek_later_set(&manifest);
+        };
+        if next.set != manifest.set {
+            tracing::info!(members = next.members.len(), "the journal was handed over");
+            if !mirrors.proposer.has_offered(next.set_id()) {
+                // Members that seemed lost had only been replaced, unless the set says otherwise.
+                let is_unvouched = next.unvouched != manifest.unvouched;
+                next.gap = next.gap.max(is_unvouched.then_some(Gap::Foreign));
+                (self.is_gap_due, self.has_noted_gap, self.loss) = (false, false, None);
+                mirrors.filled.clear();
+            }
+            self.admitted.clear();
+            self.membership.note_change(mirrors.peers.clock.now());
+        }
+        self.feed.whole_through = log.append_manifest(self.term(), next);
+    }
+
+    /// Hands the set over to the target of a change that is ready. A set that is found sealed is
+    /// otherwise handed to its own members.
+    pub(super) fn hand_over<D: Disk>(
+        &self,
+        manifest: &Manifest,
+        log: &Log<D>,
+        mirrors: &mut Mirrors,
+    ) {
+        let id = manifest.set_id();
+        let is_sealed =
+            |m: &Member| mirrors.peers.state(m.address).is_some_and(|it| is_sealed(it, id));
+        let seats = match &manifest.change {
+            Some(change) if self.membership.is_ready() => &change.target,
+            _ if !has_majority(&manifest.members, |m| !self.is_lost(m, mirrors)) => return,
+            _ if mirrors.proposer.has_sealed(id) => &manifest.members,
+            _ if manifest.members.iter().any(is_sealed) && self.must_unseal(manifest, mirrors) => {
+                &manifest.members
+            }
+            _ => return,
+        };
+        let Some(voters) = self.voters(manifest, mirrors) else { return };
+        // A cancel that was left just before the seal must be on a majority of the next set too.
+        let needs_copies = has_majority(&manifest.members, |m| voters.contains(&m))
+            && (mirrors.left.is_unrecorded || voters.iter().any(|it| mirrors.is_unread(it)));
+        // A restored voter may lack a commit, so the promises do not say how much is needed.
+        let fill = &|least: Fill| Fill {
+            last: log.last().max(least.last),
+            term: self.term().max(least.term),
+            sources: if needs_copies { least.sources } else { Vec::new() },
+        };
+        let plan = Plan {
+            chain: mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity),
+            voters: voters.iter().map(|voter| voter.address).collect(),
+            seats: seats.iter().map(Member::seat).collect(),
+        };
+        let terms = Terms {
+            term: self.term(),
+            mirrors: manifest.active().collect(),
+            fill,
+            is_leading: true,
+        };
+        mirrors.hand_over(plan, terms);
+    }
+
+    /// A liar could claim a seal after every handover, so one that stops no commit may have to wait.
+    fn must_unseal(&self, manifest: &Manifest, mirrors: &Mirrors) -> bool {
+        let counts = |m: &Member| {
+            mirrors.peers.is_answering(m.address) && self.counted_in(manifest, m, mirrors) > 0
+        };
+        !has_majority(&manifest.members, counts) || self.membership.has_rested(&mirrors.peers)
+    }
+
+    /// The members that follow this copy, if they are a quorum.
+    fn voters<'a>(&self, manifest: &'a Manifest, mirrors: &Mirrors) -> Option<Vec<&'a Member>> {
+        let members = &manifest.members;
+        let has_no_other = |state: &MirrorState| {
+            knows(state)
+                && state.ballot.term <= self.term()
+                && !self.claims_rival(state)
+                && !is_past(state, manifest.set_id())
+        };
+        let follows = |m: &Member| {
+            !self.is_lost(m, mirrors)
+                && !mirrors.peers.is_silent(m.address)
+                && mirrors.peers.state(m.address).is_some_and(has_no_other)
+        };
+        if !has_majority(members, |m| !self.is_lost(m, mirrors)) {
+            return self.survivors(members, mirrors).filter(|all| all.iter().all(|it| follows(it)));
+        }
+        let is_sound = |m: &Member| follows(m) && !self.is_doubted(m, mirrors);
+        let is_willing = |m: &Member| is_sound(m) && !mirrors.proposer.has_balked(m.address);
+        if has_majority(members, is_willing) && self.witnesses(manifest, mirrors).is_empty() {
+            return Some(members.iter().filter(|m| is_willing(m)).collect());
+        }
+        let is_quorum = has_majority(members, is_sound)
+            || members.iter().all(|m| follows(m) || self.is_lost(m, mirrors));
+        is_quorum.then(|| members.iter().filter(|m| follows(m)).collect())
+    }
+
+    /// Ends a change that an earlier release left joint, once both sets have the record of this term.
+    pub(super) fn leave_joint(
+        &self,
+        manifest: &Manifest,
+        agreed: u64,
+        mirrors: &mut Mirrors,
+    ) -> Option<Manifest> {
+        let target = manifest.joint()?;
+        let has_term = |m: &Member| self.matched(m, mirrors) > 0;
+        let is_known = has_majority(target, |m| self.counted(m, mirrors) > 0)
+            || target.iter().all(|m| has_term(m) || self.is_lost(m, mirrors));
+        (is_known && agreed >= self.first_entry).then(|| {
+            let set = Some(manifest.set_id().next_root(self.term(), mirrors.peers.rng.u64()));
+            let mut next = Manifest { set, ..manifest.clone() };
+            next.settle_on(target.to_vec(), |old| !mirrors.is_gone(old));
+            next
+        })
+    }
+}

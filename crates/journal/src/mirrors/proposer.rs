@@ -1,0 +1,118 @@
+//! The worker's rounds of a handover, one after another until one is decided.
+
+use super::{Peers, Reply};
+use crate::manifest::Member;
+use sealrun_handover::{Plan, Progress, Round};
+use sealrun_link::timing::backoff;
+use sealrun_protocol::{
+    Address,
+    handover::{Ballot, Fill, Request, Set, SetId},
+    mirror::{Answer, ToMirror},
+};
+use std::{collections::BTreeSet, mem, time::Duration};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+const VOTER_PATIENCE: Duration = Duration::from_secs(2);
+/// Ballots are ignored if they leap further, so that no mirror can use them all up.
+const MAX_ROUND: u64 = 1 << 62;
+
+#[derive(Default)]
+pub(crate) struct Proposer {
+    round: Option<Round>,
+    is_leading: bool,
+    /// The last set that it has begun to seal.
+    sealing: Option<SetId>,
+    /// Each of its offers outranks the earlier ones, so that no liar can revive those.
+    last_offer: SetId,
+    /// The voters that have spoilt or held up a round of that set. It does without them if it can.
+    balkers: BTreeSet<Address>,
+    failures: u32,
+    retry_at: Duration,
+    begun_at: Duration,
+}
+
+/// What the worker's role contributes to a round.
+pub(crate) struct Terms<'a> {
+    pub term: u64,
+    /// The old and the new members.
+    pub mirrors: Vec<&'a Member>,
+    /// Turns the least fill that the promises call for into the one to ask for.
+    pub fill: &'a dyn Fn(Fill) -> Fill,
+    /// It sends the log itself, so it asks for a receipt only once a mirror has that.
+    pub is_leading: bool,
+}
+
+impl Proposer {
+    /// A restore can undo a seal, so whoever has asked for one counts nothing more in that set.
+    pub fn has_sealed(&self, set: SetId) -> bool {
+        self.sealing == Some(set)
+    }
+
+    pub fn has_offered(&self, set: SetId) -> bool {
+        self.last_offer == set
+    }
+
+    pub fn has_balked(&self, mirror: Address) -> bool {
+        self.balkers.contains(&mirror)
+    }
+
+    pub fn handle_reply(&mut self, reply: &Reply) {
+        let Some(round) = &mut self.round else { return };
+        if let Answer::Handover(answer) = &reply.body.answer {
+            let has_failed = |round: &Round| matches!(round.progress(), Progress::Failed(_));
+            let had_failed = has_failed(round);
+            round.handle_reply(reply.from, answer);
+            self.balkers.extend((has_failed(round) && !had_failed).then_some(reply.from));
+        }
+    }
+
+    /// Call it on every pass for as long as the plan holds. Returns the set that was decided.
+    pub fn advance(&mut self, plan: Plan, terms: Terms, peers: &mut Peers) -> Option<Set> {
+        let has_new_role = mem::replace(&mut self.is_leading, terms.is_leading) != terms.is_leading;
+        self.round.take_if(|round| has_new_role || *round.plan() != plan);
+        if let Some(Progress::Failed(_)) = self.round.as_ref().map(Round::progress) {
+            let pause = peers.rng.jitter(backoff(FIRST_BACKOFF, self.failures, LONGEST_BACKOFF));
+            (self.round, self.retry_at) = (None, peers.clock.now() + pause);
+            self.failures += 1;
+        }
+        if self.round.is_none() && peers.clock.reached(self.retry_at) {
+            self.begin(plan, terms.term, peers);
+        }
+        let round = self.round.as_mut()?;
+        if let Progress::Sealed(least) = round.progress() {
+            round.fill((terms.fill)(least));
+        }
+        // The others hold the log already, and can catch up later.
+        round.offer();
+        if let Progress::Decided(handover) = round.progress() {
+            (self.round, self.failures) = (None, 0);
+            self.balkers.clear();
+            return Some(handover.set);
+        }
+        for (address, request) in round.requests() {
+            let is_vote = !matches!(request, Request::Fill(..));
+            if is_vote && peers.clock.reached(self.begun_at + VOTER_PATIENCE) {
+                self.balkers.insert(address);
+            }
+            let held = peers.state(address).map(|state| state.last);
+            let is_early = matches!(&request, Request::Fill(.., fill) if held < Some(fill.last));
+            let mirror = terms.mirrors.iter().find(|mirror| mirror.address == address);
+            if let Some(mirror) = mirror.filter(|_| !(is_early && terms.is_leading)) {
+                peers.request(mirror, ToMirror::Handover(request.into()));
+            }
+        }
+        None
+    }
+
+    fn begin(&mut self, plan: Plan, term: u64, peers: &mut Peers) {
+        let old = plan.chain.newest().id;
+        let tenures = plan.voters.iter().filter_map(|&voter| peers.state(voter)?.tenure);
+        let promised = tenures.filter_map(|tenure| tenure.sealed.filter(|_| tenure.set == old));
+        let ballot =
+            Ballot::above(promised.filter(|it| it.round < MAX_ROUND).max(), peers.rng.u64());
+        (self.sealing, self.begun_at) = (Some(old), peers.clock.now());
+        self.last_offer = self.last_offer.max(old).next_root(term, ballot.nonce);
+        self.round = Some(Round::of_worker(plan, ballot, self.last_offer, peers.identity.clone()));
+    }
+}
