@@ -6,6 +6,7 @@ mod frame;
 mod marks;
 mod results;
 mod scan;
+mod unsigned;
 
 pub(crate) use adopt::Adopted;
 pub use marks::release;
@@ -259,7 +260,8 @@ impl<D: Disk> Log<D> {
         // A quiet worker's file would otherwise grow for ever, if only by holes.
         self.roll |= self.manifest().is_some_and(|last| last.first_seq != manifest.first_seq)
             && self.chain.segments.back().is_some_and(|last| last.first_seq < manifest.first_seq);
-        let policy = manifest.policy((term, self.last().seq + 1));
+        let unsigned = self.chain.unsigned.hash_from(manifest.first_seq);
+        let policy = manifest.policy((term, self.last().seq + 1), unsigned);
         let slips = Slip::attach(policy.map(|policy| policy.slip(&self.identity)).as_slice());
         let clear = Clear { attachments: &slips, ..Clear::default() };
         let body = codec::encode(&manifest);

@@ -3,7 +3,7 @@
 use crate::Gap;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Epoch, PublicKeys,
+    Address, Epoch, Hash, PublicKeys,
     handover::{Set, SetId},
     policy::{Policy, Rules, Seat, Version},
 };
@@ -92,12 +92,20 @@ impl Manifest {
     }
 
     /// What the mirrors may see of it, if it is the entry with this term and number.
-    pub fn policy(&self, version: Version) -> Option<Policy> {
+    pub fn policy(&self, version: Version, unsigned: Option<Hash>) -> Option<Policy> {
         let seats = |set: &[Member]| set.iter().map(Member::seat).collect();
         let members = self.quorums().map(seats).collect();
         let former = (!self.former.is_empty()).then(|| seats(&self.former));
         let (set, first_seq) = (self.set, Some(self.first_seq));
-        Some(Policy { version, members, rules: self.rules.clone()?, former, set, first_seq })
+        Some(Policy {
+            version,
+            members,
+            rules: self.rules.clone()?,
+            former,
+            set,
+            first_seq,
+            unsigned,
+        })
     }
 
     /// The members, and those that a change would add.

@@ -45,6 +45,9 @@ pub struct Policy {
     /// A log that ends here needs nothing older than this.
     #[n(5)]
     pub first_seq: Option<u64>,
+    /// Stands for the entries from there on that an earlier release wrote, and so did not sign.
+    #[n(6)]
+    pub unsigned: Option<Hash>,
 }
 
 /// A member, and its node unless the lab runs it.

@@ -146,6 +146,10 @@ impl<D: Disk> Log<D> {
         let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
         while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data) {
             let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
+            // The seal does not cover the signature, and no mirror would copy a spoilt one.
+            if entry.has_signature() && !entry.is_signed_by(&self.identity.proof()) {
+                break;
+            }
             if !chain.segments.is_empty() && !follows(&entry, chain.last) {
                 return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });
             }

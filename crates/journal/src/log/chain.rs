@@ -1,6 +1,6 @@
 //! An unbroken run of entries in segment files.
 
-use super::frame::Frame;
+use super::{frame::Frame, unsigned::Unsigned};
 use crate::{Error, Result, manifest::Manifest};
 use sealrun_parcel::{Extent, Row, Shrinking, gaps};
 use sealrun_protocol::{
@@ -34,6 +34,7 @@ pub(super) struct Chain {
     pub last_lacking: u64,
     /// Still to be carried out.
     pub releases: Vec<Release>,
+    pub unsigned: Unsigned,
 }
 
 /// A frame, and where it lies.
@@ -90,6 +91,7 @@ impl Chain {
         let entry = placed.frame.entry;
         self.segments.back_mut().expect("it lies in one").ends.push(placed.end as u32);
         self.last = entry.position();
+        self.unsigned.note(&entry);
         self.kept.extend(placed.rows().filter_map(|row| Some((entry.seq, row.shared()?))));
         if placed.rows().any(|row| row.is_withheld()) {
             self.last_lacking = entry.seq;

@@ -1,7 +1,7 @@
 //! What a commit costs in virtual time and in bytes.
 
 use crate::world::{MS, SECOND, World};
-use sealrun_protocol::route::LinkEvent;
+use sealrun_protocol::route::{LinkCommand, LinkEvent};
 use std::time::Duration;
 
 /// Writes an entry every `gap`, and returns each one's wait for its commit, sorted.
@@ -40,6 +40,8 @@ fn a_commit_takes_one_round_trip_and_one_datagram_even_with_a_mirror_frozen() {
         assert_eq!(waits(&mut world, 500, MS, 4000)[499], 40 * MS);
         assert!(world.uplink_bytes < 500 * 4000 * 105 / 100, "{}", world.uplink_bytes);
         world.nodes[0].up = true;
+        // A relay that has said that a node is down also says when it is back.
+        world.tell(0, world.answer(&LinkCommand::ListMirrors).unwrap());
         world.run_for(2 * SECOND);
         assert_eq!(world.entries_on(0), 501);
     }

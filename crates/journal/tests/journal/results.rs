@@ -3,7 +3,7 @@
 use crate::world::{SECOND, World};
 use sealrun_journal::{Attached, Attachments, Phase, Repair};
 use sealrun_parcel::{Parcel, Part};
-use sealrun_protocol::mirror::{MirrorCall, MirrorReply, ToMirror};
+use sealrun_protocol::mirror::{Entry, MirrorCall, MirrorReply, ToMirror};
 use sealrun_storage::{Disk, fake::FakeDisk};
 
 pub const BYTES: usize = 40_000;
@@ -79,7 +79,9 @@ fn a_trim_copies_no_result_and_frees_those_that_are_not_named_again() {
         seqs = carry(&mut world, &seqs);
     }
     assert_eq!(world.uplink_results, sent, "no result is sent again");
-    assert!(world.uplink_bytes - bytes < 50_000, "{}", world.uplink_bytes - bytes);
+    // Each carry has 42 entries, which the witness is sent apart from the others.
+    let signatures = 3 * 42 * 2 * Entry::SIGNATURE_BYTES;
+    assert!(world.uplink_bytes - bytes < 50_000 + signatures, "{}", world.uplink_bytes - bytes);
     assert!(used(&world).iter().zip(&before).all(|(now, before)| *now < before + BYTES as u64));
     world.cut_power(0, 0);
     world.lead(0);

@@ -51,6 +51,25 @@ pub struct Release {
     pub tombstone: Tombstone,
 }
 
+/// Hashes a run of entries that have no signatures, for [`crate::policy::Policy::unsigned`].
+#[derive(Clone, Default)]
+pub struct UnsignedEntries(Box<blake3::Hasher>);
+
+impl UnsignedEntries {
+    pub fn digest(entry: &Entry) -> Digest {
+        *Hash::of(entry.bytes).0.first_chunk().expect("a hash is longer")
+    }
+
+    pub fn add(&mut self, digest: &Digest) {
+        self.0.update(digest);
+    }
+
+    /// `None` if there were none.
+    pub fn hash(&self) -> Option<Hash> {
+        (self.0.count() > 0).then(|| Hash(self.0.finalize().into()))
+    }
+}
+
 impl<'a> Entry<'a> {
     pub const HEADER_BYTES: usize = 53;
     const PLAIN: u8 = 1;
