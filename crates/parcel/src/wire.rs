@@ -6,6 +6,7 @@
 //! The number is the length of the result's bytes, or else stands for one of the other [`Part`]s.
 
 use sealrun_protocol::{
+    KeyProof,
     mailbox::Slip,
     mirror::{Entry, Tombstone},
 };
@@ -55,6 +56,19 @@ impl<'a> Parcel<'a> {
             })
         });
         Some((Self { entry, parts: parts.collect::<Option<_>>()? }, rest))
+    }
+
+    /// How many of the first parcels have entries of which this worker wrote every byte. They are
+    /// linked, so only the last signature is checked.
+    pub fn count_signed(mut bytes: &[u8], worker: &KeyProof) -> usize {
+        let (mut count, mut last) = (0, None::<Entry>);
+        while let Some((Parcel { entry, .. }, rest)) = Parcel::parse(bytes)
+            && entry.has_signature()
+            && last.is_none_or(|last| last.link() == entry.previous)
+        {
+            (count, last, bytes) = (count + 1, Some(entry), rest);
+        }
+        if last.is_some_and(|last| last.is_signed_by(worker)) { count } else { 0 }
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

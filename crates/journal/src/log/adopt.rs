@@ -108,7 +108,7 @@ impl<D: Disk> Log<D> {
     /// Whether the first entry in `data` proves that another copy of this worker has led in `term` or later.
     pub fn is_rival(&mut self, data: &[u8], term: u64) -> Result<bool> {
         let Ok((entry, _)) = Entry::parse(data) else { return Ok(false) };
-        if entry.term < term || self.sealer.open(&entry, &mut Vec::new()).is_none() {
+        if entry.term < term || self.open_manifest(&entry)?.is_none() {
             return Ok(false);
         }
         let held = (self.first_seq()..=self.last().seq).contains(&entry.seq);
@@ -124,10 +124,15 @@ impl<D: Disk> Log<D> {
 
     /// `None` unless this worker sealed the entry. Otherwise the manifest that it is, if it is one.
     pub fn open_manifest(&self, entry: &Entry) -> Result<Option<Option<Arc<Manifest>>>> {
-        Ok(match self.sealer.open(entry, &mut Vec::new()) {
+        Ok(match self.sealer.open(entry, &mut Vec::new()).filter(|_| !self.is_spoilt(entry)) {
             Some((Kind::Manifest, body)) => Some(Some(Arc::new(codec::decode_prefix(body)?.0))),
             opened => opened.map(|_| None),
         })
+    }
+
+    /// The seal does not cover the signature, so a mirror could change that, and the link with it.
+    fn is_spoilt(&self, entry: &Entry) -> bool {
+        entry.has_signature() && !entry.is_signed_by(&self.identity.proof())
     }
 
     /// Synced at once: a stray file that came back would lie between this log's segments.
@@ -143,12 +148,15 @@ impl<D: Disk> Log<D> {
         mut data: &[u8],
         lost_through: u64,
     ) -> Result<Adopted> {
-        let (mut outcome, mut scratch) = (Adopted::Rejected, Vec::new());
+        let (mut outcome, mut scratch, mut signed) = (Adopted::Rejected, Vec::new(), 0usize);
         while let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data) {
             let Some((kind, body)) = self.sealer.open(&entry, &mut scratch) else { break };
-            // The seal does not cover the signature, and no mirror would copy a spoilt one.
-            if entry.has_signature() && !entry.is_signed_by(&self.identity.proof()) {
-                break;
+            signed = signed.saturating_sub(1);
+            if signed == 0 && entry.has_signature() {
+                signed = Parcel::count_signed(data, &self.identity.proof());
+                if signed == 0 {
+                    break;
+                }
             }
             if !chain.segments.is_empty() && !follows(&entry, chain.last) {
                 return Ok(if outcome == Adopted::Rejected { Adopted::Diverged } else { outcome });

@@ -205,11 +205,13 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// Hashes the header, the tag and the nonce. The tag stands for the ciphertext, since nobody
-    /// but the worker can make another that fits it.
+    /// Hashes all of a signed entry, so that one signature proves every entry that leads up to it.
+    /// Of an unsigned one it hashes the header, the tag and the nonce, which only the worker can check.
     pub fn link(&self) -> Hash {
-        let bytes = self.before_signature();
-        let trailer = &bytes[bytes.len() - OVERHEAD_BYTES..];
+        if self.has_signature() {
+            return Hash::of(self.bytes);
+        }
+        let trailer = &self.bytes[self.bytes.len() - OVERHEAD_BYTES..];
         Hash::labelled("sealrun/1/entry", &[&self.bytes[..Self::HEADER_BYTES], trailer])
     }
 
