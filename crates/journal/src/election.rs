@@ -267,8 +267,7 @@ impl Election {
         let voters = voters.map(|voter| voter.address).collect();
         let seats = electorate.quorums[0].iter().map(Member::seat).collect();
         let chain = mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity);
-        let terms =
-            Terms { term: log.term(), mirrors: fit, fill: &|least| least, is_leading: false };
+        let terms = Terms { term: log.term(), mirrors: fit, fill: &Some, is_leading: false };
         mirrors.hand_over(Plan { chain, voters, seats }, terms);
         false
     }

@@ -49,7 +49,7 @@ fn only_the_flaws_fail(promise: &'static str, flaws: &[Flaw], scenario: Scenario
 #[test]
 fn a_clone_misses_no_commit_while_one_member_is_replaced() {
     let flaws =
-        [CallsNameNoSet, AppendWhileSealed, SealNotSynced, FirstLogIsCopied, ReceiptBeforeCopy];
+        [RepliesNameNoSet, SealedMemberCounts, SealNotSynced, FirstLogIsCopied, ReceiptBeforeCopy];
     fail(ONE_HISTORY, &flaws, &moving("BCD"));
     holds(Scenario { leaves_one_unfilled: true, ..moving("BCD") });
 }
@@ -121,6 +121,23 @@ fn a_leader_may_count_a_member_that_doubts_if_it_offers_its_own_log() {
 
 mod large {
     use super::*;
+
+    #[test]
+    #[ignore = "large"]
+    fn sealed_and_former_members_and_newcomers_may_take_votes_and_entries() {
+        for scenario in [
+            Scenario { leaves_one_unfilled: true, ..moving("BCD") },
+            Scenario { has_leader: false, ..moving("BCD") },
+            moving("CDE"),
+            Scenario { may_reboot: sets(&["ABC"]), ..moving("ABC") },
+            with_one_copy(Proposers::Mirrors, with_faults(2, "A", "B", moving("BCD"))),
+            Scenario { faults: 2, may_reclaim: Set::of("BD"), ..moving("BCD") },
+            Scenario { fills_in_parts: true, ..with_faults(1, "A", "", moving("BCD")) },
+            trusting(1, moving("ABD")),
+        ] {
+            holds(Scenario { stray_calls: true, ..scenario });
+        }
+    }
 
     #[test]
     #[ignore = "large"]

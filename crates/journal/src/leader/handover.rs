@@ -11,6 +11,10 @@ use crate::{
 use sealrun_handover::Plan;
 use sealrun_protocol::{handover::Fill, mirror::MirrorState};
 use sealrun_storage::Disk;
+use std::time::Duration;
+
+/// How long commits wait for left cancels to be recorded. The members then copy them to each other.
+const LEFT_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Leader {
     /// Goes on in the newest set that is decided. Call it on every pass, before all else.
@@ -45,24 +49,29 @@ impl Leader {
         let id = manifest.set_id();
         let is_sealed =
             |m: &Member| mirrors.peers.state(m.address).is_some_and(|it| is_sealed(it, id));
-        let seats = match &manifest.change {
-            Some(change) if self.membership.is_ready() => &change.target,
-            _ if !has_majority(&manifest.members, |m| !self.is_lost(m, mirrors)) => return,
-            _ if mirrors.proposer.has_sealed(id) => &manifest.members,
-            _ if manifest.members.iter().any(is_sealed) && self.must_unseal(manifest, mirrors) => {
-                &manifest.members
-            }
-            _ => return,
-        };
-        let Some(voters) = self.voters(manifest, mirrors) else { return };
-        // A cancel that was left just before the seal must be on a majority of the next set too.
-        let needs_copies = has_majority(&manifest.members, |m| voters.contains(&m))
+        let is_due = mirrors.proposer.has_sealed(id)
+            || self.membership.is_ready() && !mirrors.awaits_left(manifest)
+            || manifest.members.iter().any(is_sealed) && self.must_unseal(manifest, mirrors);
+        let Some(voters) = is_due.then(|| self.voters(manifest, mirrors)).flatten() else { return };
+        let has_quorum = has_majority(&manifest.members, |m| voters.contains(&m));
+        // A cancel that was left just before the seal must reach the next set, in the log if possible.
+        let lacks_left = has_quorum
             && (mirrors.left.is_unrecorded || voters.iter().any(|it| mirrors.is_unread(it)));
+        let is_stuck = lacks_left
+            && mirrors.proposer.has_sealed(id)
+            && mirrors.peers.clock.reached(mirrors.proposer.sealing_since + LEFT_PATIENCE);
+        let change = manifest.change.as_ref().filter(|_| self.membership.is_ready() && !is_stuck);
+        if change.is_none() && !has_quorum {
+            return;
+        }
+        let seats = change.map_or(&manifest.members, |change| &change.target);
         // A restored voter may lack a commit, so the promises do not say how much is needed.
-        let fill = &|least: Fill| Fill {
-            last: log.last().max(least.last),
-            term: self.term().max(least.term),
-            sources: if needs_copies { least.sources } else { Vec::new() },
+        let fill = &|least: Fill| {
+            (!lacks_left || change.is_none()).then(|| Fill {
+                last: log.last().max(least.last),
+                term: self.term().max(least.term),
+                sources: if lacks_left { least.sources } else { Vec::new() },
+            })
         };
         let plan = Plan {
             chain: mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity),

@@ -23,6 +23,7 @@ pub(crate) struct Proposer {
     is_leading: bool,
     /// The last set that it has begun to seal.
     sealing: Option<SetId>,
+    pub sealing_since: Duration,
     /// Each of its offers outranks the earlier ones, so that no liar can revive those.
     last_offer: SetId,
     /// The voters that have spoilt or held up a round of that set. It does without them if it can.
@@ -37,8 +38,8 @@ pub(crate) struct Terms<'a> {
     pub term: u64,
     /// The old and the new members.
     pub mirrors: Vec<&'a Member>,
-    /// Turns the least fill that the promises call for into the one to ask for.
-    pub fill: &'a dyn Fn(Fill) -> Fill,
+    /// Turns the least fill that the promises call for into the one to ask for, if that is known yet.
+    pub fill: &'a dyn Fn(Fill) -> Option<Fill>,
     /// It sends the log itself, so it asks for a receipt only once a mirror has that.
     pub is_leading: bool,
 }
@@ -80,8 +81,10 @@ impl Proposer {
             self.begin(plan, terms.term, peers);
         }
         let round = self.round.as_mut()?;
-        if let Progress::Sealed(least) = round.progress() {
-            round.fill((terms.fill)(least));
+        if let Progress::Sealed(least) = round.progress()
+            && let Some(fill) = (terms.fill)(least)
+        {
+            round.fill(fill);
         }
         // The others hold the log already, and can catch up later.
         round.offer();
@@ -111,7 +114,10 @@ impl Proposer {
         let promised = tenures.filter_map(|tenure| tenure.sealed.filter(|_| tenure.set == old));
         let ballot =
             Ballot::above(promised.filter(|it| it.round < MAX_ROUND).max(), peers.rng.u64());
-        (self.sealing, self.begun_at) = (Some(old), peers.clock.now());
+        self.begun_at = peers.clock.now();
+        if self.sealing.replace(old) != Some(old) {
+            self.sealing_since = self.begun_at;
+        }
         self.last_offer = self.last_offer.max(old).next_root(term, ballot.nonce);
         self.round = Some(Round::of_worker(plan, ballot, self.last_offer, peers.identity.clone()));
     }

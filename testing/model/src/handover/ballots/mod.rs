@@ -37,6 +37,9 @@ pub struct Scenario {
     pub one_copy_at_a_time: bool,
     /// Whether a running worker counts the appends of a member that has rebooted.
     pub counts_rebooted: bool,
+    /// Whether votes and entries also arrive where they do not count. That takes some eight times
+    /// the states.
+    pub stray_calls: bool,
     pub ballots: usize,
     pub proposers: Proposers,
     /// Unless this is 0, the worker runs only so many, as a leader, and counts members that doubt.
@@ -74,8 +77,8 @@ pub enum Proposers {
 /// A simpler rule, which the model must show to be wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A member of the new set serves a call that was meant for the old one.
-    CallsNameNoSet,
+    /// A worker counts a member of the new set in the old one.
+    RepliesNameNoSet,
     /// A member counts as sure whatever its boot.
     NoDoubt,
     /// A member that a handover has filled never doubts again.
@@ -88,8 +91,8 @@ pub enum Flaw {
     AnyBootCounts,
     /// A round needs fewer replies as soon as a member is lost.
     LossCountsMidRound,
-    /// A sealed member still takes votes and entries.
-    AppendWhileSealed,
+    /// A worker counts the votes and entries of a sealed member.
+    SealedMemberCounts,
     /// A restart forgets a seal.
     SealNotSynced,
     /// A member signs under a lower ballot than it has promised.
@@ -151,6 +154,10 @@ pub enum Step {
     },
     /// A leader takes a new view, and counts afresh.
     Recount {
+        start: u8,
+    },
+    /// A leader keeps its term in the newest set.
+    Follow {
         start: u8,
     },
     Commit {

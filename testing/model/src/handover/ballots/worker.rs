@@ -85,10 +85,16 @@ impl World {
             if it.phase == Phase::Bidding {
                 steps.extend(members.map(|by| Step::Vote { start, by }));
             } else if it.has_written && !(start == 0 && rules.first_sends_nothing) {
-                steps.extend(members.map(|to| Step::Append { start, to }));
+                // A leader feeds newcomers before it seals.
+                let all = rules.targets.iter().fold(self.members(it.set), |all, &it| all.or(it));
+                steps.extend(self.live(all, rules).ids().map(|to| Step::Append { start, to }));
             }
             if it.phase == Phase::Leading {
-                steps.extend([Step::Recount { start }, Step::Commit { start }]);
+                steps.extend([
+                    Step::Recount { start },
+                    Step::Follow { start },
+                    Step::Commit { start },
+                ]);
             }
         }
     }
@@ -104,20 +110,26 @@ impl World {
         Some(())
     }
 
-    /// What this mirror has, if it takes a worker's calls for this set.
-    fn serving(&mut self, id: Id, set: u8, rules: &Scenario) -> Option<Mirror> {
+    /// Every mirror takes votes and entries. Its reply shows whether they count in this set.
+    fn counts(&mut self, id: Id, set: u8, rules: &Scenario) -> bool {
+        if !self.members(set).has(id) {
+            return false;
+        }
         let is_newest = self.reach(id, set, rules).is_some_and(|it| !it.is_lost);
         let mirror = self.mirrors[id.0];
-        require(is_newest || rules.has(Flaw::CallsNameNoSet) && self.members(mirror.set).has(id))?;
-        (!mirror.is_sealed || rules.has(Flaw::AppendWhileSealed)).then_some(mirror)
+        (is_newest || rules.has(Flaw::RepliesNameNoSet) && self.members(mirror.set).has(id))
+            && (!mirror.is_sealed || rules.has(Flaw::SealedMemberCounts))
     }
 
     pub(super) fn vote(&mut self, start: u8, id: Id, rules: &Scenario) -> Option<()> {
         let mut it = self.start(start);
-        let mirror = self.serving(id, it.set, rules)?;
+        let (counts, mirror) = (self.counts(id, it.set, rules), self.mirrors[id.0]);
+        require(counts || rules.stray_calls)?;
         require(it.term > mirror.term && self.position(mirror.log) <= self.position(it.base))?;
         self.mirrors[id.0].term = it.term;
-        it.round.note(id, self.is_sure(id, it.set, rules));
+        if counts {
+            it.round.note(id, self.is_sure(id, it.set, rules));
+        }
         if self.has_quorum(it.round, it.set, rules) {
             it = Start { phase: Phase::Leading, has_written: true, round: it.round.next(), ..it };
         }
@@ -127,11 +139,12 @@ impl World {
 
     pub(super) fn append(&mut self, start: u8, id: Id, rules: &Scenario) -> Option<()> {
         let it = self.start(start);
-        let mirror = self.serving(id, it.set, rules)?;
+        let (counts, mirror) = (self.counts(id, it.set, rules), self.mirrors[id.0]);
+        require(counts || rules.stray_calls)?;
         require(it.term >= mirror.term)?;
         let log = if self.contains(mirror.log, Some(start)) { mirror.log } else { Some(start) };
         self.mirrors[id.0] = Mirror { term: it.term, log, ..mirror };
-        if it.phase == Phase::Leading {
+        if it.phase == Phase::Leading && counts {
             let is_sure = rules.counts_rebooted || self.is_sure(id, it.set, rules);
             self.starts[usize::from(start)].round.note(id, is_sure);
         }
@@ -142,6 +155,12 @@ impl World {
         let fresh = self.new_round(self.start(start).set);
         let round = &mut self.starts[usize::from(start)].round;
         require(round.next() != fresh).map(|()| *round = fresh)
+    }
+
+    pub(super) fn follow(&mut self, start: u8) -> Option<()> {
+        let (it, set) = (self.start(start), self.newest);
+        self.starts[usize::from(start)] = Start { set, round: self.new_round(set), ..it };
+        require(it.set < set)
     }
 
     pub(super) fn commit(&mut self, start: u8, rules: &Scenario) -> Option<()> {

@@ -100,6 +100,7 @@ impl World {
             Step::Vote { start, by } => self.vote(start, by, rules),
             Step::Append { start, to } => self.append(start, to, rules),
             Step::Recount { start } => self.recount(start),
+            Step::Follow { start } => self.follow(start),
             Step::Commit { start } => self.commit(start, rules),
             Step::Open { ballot, set, by_worker } => self.open(ballot, set, by_worker, rules),
             Step::Seal { ballot, by } => self.seal(ballot, by, rules),
@@ -139,9 +140,11 @@ impl World {
     }
 
     pub(super) fn is_sure(&self, id: Id, set: u8, rules: &Scenario) -> bool {
-        let named = &self.sets[usize::from(set)];
+        // One that was not filled merely lags, and doubts only if it did before.
+        let filled_for = self.sets[..=usize::from(set)].iter().rfind(|it| it.filled.has(id));
         let is_excused = rules.has(Flaw::DoubtClearedForGood) && set > 0;
-        named.filled.has(id) && (named.boots[id.0] == self.boots[id.0] || is_excused)
+        filled_for.map_or(0, |it| it.boots[id.0]) == self.boots[id.0]
+            || is_excused
             || rules.has(Flaw::NoDoubt)
     }
 
