@@ -187,8 +187,8 @@ class Rig:
             self.dir / "key.pem",
         ]
 
-    def small_disk(self, megabytes):
-        disk = self.dir / "disk"
+    def small_disk(self, megabytes, name="disk"):
+        disk = self.dir / name
         disk.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", disk], check=True)
         self.mounts.append(disk)

@@ -11,6 +11,7 @@ mod sets;
 pub(crate) use directory::Directory;
 pub(crate) use peers::{Peers, Reply};
 pub(crate) use proposer::Terms;
+pub(crate) use sealrun_protocol::placement::REPLICATION_FACTOR;
 pub(crate) use sets::{is_open, is_past, is_sealed};
 
 use crate::manifest::Member;
@@ -19,8 +20,6 @@ use sealrun_handover::Plan;
 use sealrun_protocol::{Address, Now, handover::Chain, mirror::MirrorState, quorum};
 use std::collections::BTreeSet;
 
-/// Members in a cluster with at least this many nodes. A smaller one gives a worker one.
-pub(crate) const REPLICATION_FACTOR: usize = 3;
 /// The most own mirrors that are used. A datagram must hold a head for each of two such sets.
 const MAX_OWN: usize = 7;
 /// Terms are ignored if they leap further, so that no mirror can use them all up.

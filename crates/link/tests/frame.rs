@@ -66,8 +66,16 @@ fn login() -> impl Strategy<Value = Frame> {
 }
 
 fn any_frame() -> impl Strategy<Value = Frame> {
-    let mirror = (any::<(String, bool, bool)>(), option::of(keys()))
-        .prop_map(|((node, up, draining), keys)| MirrorInfo { node, keys, up, draining, id: None });
+    let mirror = (any::<(String, bool, bool)>(), option::of(keys())).prop_map(
+        |((node, up, draining), keys)| MirrorInfo {
+            node,
+            keys,
+            up,
+            draining,
+            id: None,
+            ..MirrorInfo::default()
+        },
+    );
     prop_oneof![
         (any::<[u8; 32]>(), any::<bool>(), version(), status()).prop_map(
             |(nonce, draining, version, status)| Frame::Challenge {

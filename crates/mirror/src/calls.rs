@@ -115,6 +115,7 @@ impl<D: Disk> Call<'_, D> {
             short_of_space,
             is_nearly_full: None,
             blob_room,
+            held_bytes: None,
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),
             restored: self.restored(),

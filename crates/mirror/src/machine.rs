@@ -256,6 +256,12 @@ impl<D: Disk> Mirror<D> {
         })
     }
 
+    /// Of a worker's log and blobs. `None` if it has no log here.
+    fn held_bytes(&self, worker: Address) -> Option<u64> {
+        let log = self.store.worker(&worker)?.used_bytes();
+        (log > 0).then(|| log + self.blobs.as_ref().map_or(0, |blobs| blobs.used_by(worker)))
+    }
+
     /// Visits every worker, so call it for metrics and not for each message.
     pub fn stats(&self) -> Stats {
         let (log, index) = (&self.store.log, &self.store.index);

@@ -26,6 +26,7 @@ pub mod message;
 pub mod mirror;
 pub mod old_claims;
 pub mod param;
+pub mod placement;
 pub mod policy;
 pub mod quorum;
 mod reader;

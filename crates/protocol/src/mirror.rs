@@ -184,6 +184,9 @@ pub struct MirrorState {
     /// How many more bytes of results and inputs it can take from the worker, if there is a limit.
     #[n(8)]
     pub blob_room: Option<u64>,
+    /// How many bytes of the worker's it holds, which a move would take elsewhere.
+    #[n(30)]
+    pub held_bytes: Option<u64>,
     /// The first entry whose results it may lack, because they were withheld.
     #[n(13)]
     pub lacks_from: Option<u64>,

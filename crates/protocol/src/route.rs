@@ -104,7 +104,7 @@ pub enum LinkEvent {
 }
 
 /// A relay node's mirror.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct MirrorInfo {
     /// The node's name, which outlives its disk. New keys under one name mean that it was wiped.
     #[n(0)]
@@ -120,6 +120,20 @@ pub struct MirrorInfo {
     /// The node's present ID, as in [`Route::Back`] and [`LinkEvent::Node`].
     #[n(4)]
     pub id: Option<u64>,
+    /// The nodes of a zone may fail together. One with none is a zone by itself.
+    #[n(5)]
+    pub zone: Option<String>,
+    #[n(6)]
+    pub space: Option<Space>,
+}
+
+/// Roughly the bytes that a node's disk can hold for workers, and how many of them are taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Space {
+    #[n(0)]
+    pub size: u64,
+    #[n(1)]
+    pub used: u64,
 }
 
 impl Route {
@@ -129,6 +143,13 @@ impl Route {
 
     pub fn bulk(address: Address) -> Self {
         Self::Service { address, lane: Lane::Bulk }
+    }
+}
+
+impl MirrorInfo {
+    /// What stays the same while its disk fills.
+    pub fn without_space(&self) -> Self {
+        Self { space: None, ..self.clone() }
     }
 }
 

@@ -98,4 +98,13 @@ mod tests {
         let error = parse("relay --listen 127.0.0.1:7 --dir d --peer http://a").unwrap_err();
         assert!(error.to_string().contains("wss://HOST:PORT"));
     }
+
+    #[test]
+    fn a_zone_has_one_spelling() {
+        let zone = |name| parse(&format!("relay --listen 127.0.0.1:7 --dir d --zone={name}"));
+        assert_eq!(zone("EU-west.1").unwrap().node.unwrap().zone.unwrap(), "eu-west.1");
+        for name in ["", "a\tb", &"a".repeat(65)] {
+            assert!(zone(name).unwrap_err().to_string().contains("1 to 64 letters"));
+        }
+    }
 }

@@ -41,7 +41,7 @@ pub enum Obstacle {
 impl Verdict {
     /// `census` is the latest of the router's own mirror.
     pub fn new(router: &Router, census: Report, now: Now) -> Self {
-        let nodes = router.mirrors(now);
+        let nodes = Vec::from_iter(router.mirrors(now).iter().map(|it| it.without_space()));
         let silent = Vec::from_iter(nodes.iter().filter(|it| !it.up).map(|it| it.node.clone()));
         // A peer's rules come before the news of its mirror, so the census covers their spread.
         let are_rules_saved = router.rule_copies(now).digest == router.policy().digest();

@@ -18,7 +18,7 @@ use sealrun_protocol::{
     Address, Hash, PublicKeys,
     codec::DecodeError,
     compat,
-    route::{Lane, Route},
+    route::{Lane, Route, Space},
 };
 
 const FIRST_PEER_TAG: u64 = 32;
@@ -182,6 +182,10 @@ pub struct NodeInfo {
     pub mirror: PublicKeys,
     #[n(2)]
     pub draining: bool,
+    #[n(3)]
+    pub zone: Option<String>,
+    #[n(4)]
+    pub space: Option<Space>,
 }
 
 /// Whether the sender has a connection that serves this address.

@@ -22,8 +22,8 @@ use crate::{
 };
 use minicbor::{Decode, Encode};
 use sealrun_link::frame;
-use sealrun_protocol::{Now, PublicKeys, codec::VERSION};
-use sealrun_storage::{create_private_dir, lock_dir, replace_file};
+use sealrun_protocol::{Now, PublicKeys, codec::VERSION, route::Space};
+use sealrun_storage::{capacity, create_private_dir, lock_dir, replace_file};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -112,6 +112,15 @@ impl Store {
         let blank =
             || Membership { blank_since_ms: Some(Now::system().wall_ms), ..Default::default() };
         self.read_or_forget::<Option<_>>("roster").unwrap_or_else(blank)
+    }
+
+    /// The mirror's disk counts as full where the mirror stops new work.
+    pub fn space(&self) -> Result<Space, Error> {
+        // Until the first start has made the mirror's folder, that is no disk of its own.
+        let disk = capacity(&self.mirror_dir()).or_else(|_| capacity(&self.0))?;
+        let reserve = 2 * sealrun_mirror::Settings::default().min_free_bytes;
+        let [size, used] = [reserve, disk.free].map(|bytes| disk.size.saturating_sub(bytes));
+        Ok(Space { size, used })
     }
 
     pub fn save_membership(&self, membership: &Membership) -> Result<(), Error> {

@@ -163,6 +163,7 @@ mod tests {
             up: true,
             draining: false,
             id: Some(id),
+            ..MirrorInfo::default()
         });
         links.handle_mirror_link(LinkEvent::Mirrors(list.collect()));
         links.handle_mirror_link(LinkEvent::Node(0));

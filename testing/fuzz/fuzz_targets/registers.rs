@@ -161,7 +161,6 @@ fn list(mirrors: &[&Identity]) -> LinkEvent {
         keys: Some(mirror.public().clone()),
         up: true,
         draining: false,
-        id: None,
-    };
+        id: None, ..MirrorInfo::default() };
     LinkEvent::Mirrors(mirrors.iter().map(info).collect())
 }

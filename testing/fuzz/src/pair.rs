@@ -122,7 +122,7 @@ impl Pair {
             if matches!(command, LinkCommand::ListMirrors) {
                 let keys = Some(mirror.identity().public().clone());
                 let node =
-                    MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
+                    MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None, ..MirrorInfo::default() };
                 journal.handle_link(&LinkEvent::Mirrors(vec![node]), *now)?;
             }
             for event in deliveries(command, &WORKER) {

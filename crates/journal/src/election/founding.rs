@@ -111,19 +111,19 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
         let known: Vec<Member> = mirrors.own().filter_map(|own| mirrors.own_member(own)).collect();
         return if known.len() > mirrors.own().count() / 2 { known } else { Vec::new() };
     }
-    let nodes = mirrors.directory.nodes().iter();
-    let mut listed: Vec<_> = nodes.filter_map(|node| Some((node, node.mirror.as_ref()?))).collect();
-    listed.retain(|(_, mirror)| !mirrors.dead.contains(&mirror.address));
-    listed.sort_by_key(|(node, Member { address, .. })| {
-        (!mirrors.peers.is_answering(*address), !contains(survivors, *address), node.draining)
-    });
-    let answering = listed.iter().filter(|(_, m)| mirrors.peers.is_answering(m.address)).count();
+    let listed = mirrors.directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
+    let listed = Vec::from_iter(listed.filter(|mirror| !mirrors.dead.contains(&mirror.address)));
+    let answering = listed.iter().filter(|it| mirrors.peers.is_answering(it.address)).count();
     let size = if listed.len() >= REPLICATION_FACTOR && answering > REPLICATION_FACTOR / 2 {
         REPLICATION_FACTOR
     } else {
         1
     };
-    listed.into_iter().take(size).map(|(_, mirror)| mirror.clone()).collect()
+    let find = |address| listed.iter().copied().find(|mirror| mirror.address == address);
+    let class = |address| {
+        find(address).map(|_| (!mirrors.peers.is_answering(address), !contains(survivors, address)))
+    };
+    mirrors.directory.ranking.found(size, class).into_iter().filter_map(find).cloned().collect()
 }
 
 /// Where any mirror says that the log went, if that is news to the log that is held. Those that are

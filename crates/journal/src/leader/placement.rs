@@ -1,19 +1,8 @@
-//! Which mirrors a worker should have.
+//! Which mirrors a worker should have: its lab's own, or those that [`sealrun_protocol::placement`] chooses.
 
-use crate::{
-    manifest::{Member, contains},
-    mirrors::{Mirrors, REPLICATION_FACTOR},
-};
-use sealrun_protocol::{Address, Hash, timers::REPLACE_AFTER};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Reason {
-    /// The log has fewer copies than it could have, or is not where the lab wants it.
-    Repair,
-    Drain,
-    /// A node that this worker ranks higher has appeared.
-    Balance,
-}
+use crate::{manifest::Member, mirrors::Mirrors};
+pub(super) use sealrun_protocol::placement::Reason;
+use sealrun_protocol::{Address, placement::Health, timers::REPLACE_AFTER};
 
 /// Returns a better set than `members`, if there is one. Its newcomers may not have answered yet.
 pub(super) fn improve(
@@ -21,13 +10,13 @@ pub(super) fn improve(
     mirrors: &mut Mirrors,
     term: u64,
 ) -> Option<(Vec<Member>, Reason)> {
+    if !mirrors.has_own() {
+        return among_nodes(members, mirrors, term);
+    }
     let mut kept: Vec<&Member> = members.iter().filter(|member| !mirrors.is_gone(member)).collect();
-    let (added, reason) = match mirrors.has_own() {
-        true => (onto_own(&mut kept, mirrors, term)?, Reason::Repair),
-        false => among_nodes(&mut kept, members, mirrors, term),
-    };
+    let added = onto_own(&mut kept, mirrors, term)?;
     let changed = !added.is_empty() || (1..members.len()).contains(&kept.len());
-    changed.then(|| (kept.into_iter().cloned().chain(added).collect(), reason))
+    changed.then(|| (kept.into_iter().cloned().chain(added).collect(), Reason::Repair))
 }
 
 /// Whether a mirror is known to be of no use as a newcomer just now.
@@ -47,98 +36,47 @@ fn onto_own(kept: &mut Vec<&Member>, mirrors: &mut Mirrors, term: u64) -> Option
 }
 
 fn among_nodes(
-    kept: &mut Vec<&Member>,
     members: &[Member],
     mirrors: &mut Mirrors,
     term: u64,
-) -> (Vec<Member>, Reason) {
-    if kept.len() < REPLICATION_FACTOR {
-        let mut added = spares(members, REPLICATION_FACTOR - kept.len(), None, mirrors, term);
-        // Two members stall when either is down, so one does not grow to two.
-        if kept.len() + added.len() < REPLICATION_FACTOR && members.len() == 1 {
-            added.truncate(usize::from(kept.is_empty()));
+) -> Option<(Vec<Member>, Reason)> {
+    let member = |address| members.iter().find(|member| member.address == address);
+    let node = |address| mirrors.directory.nodes().iter().find(|node| node.holds(address));
+    let addresses = Vec::from_iter(members.iter().map(|member| member.address));
+    let held = addresses.iter().filter_map(|&it| mirrors.peers.state(it)?.held_bytes).max();
+    let mut considered = Vec::new();
+    let better = mirrors.directory.ranking.improve(&addresses, held.unwrap_or(0), |address| {
+        if let Some(member) = member(address) {
+            return health_of(member, mirrors);
         }
-        if !added.is_empty() || kept.len() < members.len() {
-            return (added, Reason::Repair);
-        }
-    }
-    let leaving =
-        |m: &Member| m.node.is_none() || mirrors.directory.node_of(m).is_some_and(|s| s.draining);
-    let overdue = |m: &Member| {
-        let since = mirrors
-            .peers
-            .get(m.address)
-            .filter(|peer| peer.is_silent())
-            .and_then(|peer| peer.silent_since);
-        since.is_some_and(|since| mirrors.peers.clock.reached(since + REPLACE_AFTER))
-    };
-    let rank = |m: &Member| mirrors.directory.node_of(m).map(|node| node.rank);
-    let staying: Vec<&Member> = kept.iter().copied().filter(|member| !leaving(member)).collect();
-    if (REPLICATION_FACTOR..kept.len()).contains(&staying.len()) {
-        *kept = staying;
-        return (Vec::new(), Reason::Drain);
-    }
-    let (index, reason, to_beat) = if let Some(index) = kept.iter().position(|m| overdue(m)) {
-        (index, Reason::Repair, None)
-    } else if let Some(index) = kept.iter().position(|m| leaving(m)) {
-        (index, Reason::Drain, None)
-    } else if let Some((worst, index)) =
-        kept.iter().zip(0..).filter_map(|(m, i)| Some((rank(m)?, i))).max()
-    {
-        (index, Reason::Balance, Some(worst))
-    } else {
-        return (Vec::new(), Reason::Balance);
-    };
-    let added = spares(members, 1, to_beat, mirrors, term);
-    if !added.is_empty() {
-        kept.remove(index);
-    } else if reason == Reason::Drain && staying.len() * 2 <= kept.len() {
-        // With no spare, a draining member is kept only if its loss would leave a majority.
-        *kept = staying;
-    } else if reason == Reason::Drain && has_every_node(members, mirrors) {
-        // No spare will come, and the lab may switch its own off.
-        kept.retain(|member| member.node.is_some());
-    }
-    (added, reason)
-}
-
-fn has_every_node(members: &[Member], mirrors: &Mirrors) -> bool {
-    let nodes = mirrors.directory.nodes();
-    !nodes.is_empty() && nodes.iter().all(|node| members.iter().any(|it| node.holds(it.address)))
-}
-
-/// The best nodes that are not members', as far as is known. Each one considered is watched.
-fn spares(
-    members: &[Member],
-    count: usize,
-    to_beat: Option<Hash>,
-    mirrors: &mut Mirrors,
-    term: u64,
-) -> Vec<Member> {
-    let mut found = Vec::new();
-    // A node that is being drained is better than no mirror at all.
-    let stranded = members.iter().all(|member| mirrors.is_gone(member))
-        && mirrors.directory.nodes().iter().all(|node| node.draining || !node.up);
-    for node in mirrors.directory.nodes() {
-        if found.len() == count || to_beat.is_some_and(|rank| node.rank >= rank) {
-            break;
-        }
-        // The list may be half a minute old, so a mirror's own answer counts for more.
-        let answers = node.mirror.as_ref().is_some_and(|m| mirrors.peers.is_answering(m.address));
-        let usable = (node.up || answers) && (!node.draining || stranded);
-        let Some(mirror) = node.mirror.as_ref().filter(|_| usable) else {
-            continue;
+        let is_free = |spare: &&Member| {
+            !mirrors.dead.contains(&address)
+                && members.iter().all(|it| it.node != spare.node || mirrors.is_gone(it))
         };
-        let node_taken = members.iter().any(|m| m.node == mirror.node && !mirrors.is_gone(m));
-        if !node_taken
-            && !contains(members, mirror.address)
-            && !mirrors.dead.contains(&mirror.address)
-        {
-            mirrors.peers.watch(mirror);
-            if !is_unfit(mirrors, mirror.address, term) {
-                found.push(mirror.clone());
-            }
+        let node = node(address).filter(|node| node.up || mirrors.peers.is_answering(address));
+        let spare = node.and_then(|node| node.mirror.as_ref()).filter(is_free);
+        considered.extend(spare.cloned());
+        match spare.is_none() || is_unfit(mirrors, address, term) {
+            true => Health::Unfit,
+            false => Health::Answering,
         }
+    });
+    let find = |address| member(address).or_else(|| node(address)?.mirror.as_ref()).cloned();
+    let better = better.map(|(set, reason)| (set.into_iter().filter_map(find).collect(), reason));
+    considered.iter().for_each(|spare| mirrors.peers.watch(spare));
+    better
+}
+
+fn health_of(member: &Member, mirrors: &Mirrors) -> Health {
+    let silent = mirrors.peers.get(member.address).filter(|peer| peer.is_silent());
+    let since = silent.and_then(|peer| peer.silent_since);
+    if mirrors.is_gone(member) {
+        Health::Gone
+    } else if member.node.is_none() {
+        Health::Leaving
+    } else if since.is_some_and(|since| mirrors.peers.clock.reached(since + REPLACE_AFTER)) {
+        Health::Overdue
+    } else {
+        Health::Unknown
     }
-    found
 }

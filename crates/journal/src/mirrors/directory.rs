@@ -3,7 +3,8 @@
 use super::Peers;
 use crate::manifest::Member;
 use sealrun_protocol::{
-    Address, Hash,
+    Address,
+    placement::Ranking,
     route::{LinkCommand, LinkEvent, MirrorInfo},
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -22,6 +23,7 @@ pub(crate) struct Directory {
     pub beside: Option<u64>,
     /// In this worker's order of preference. `None` until the relay has answered.
     nodes: Option<Vec<Node>>,
+    pub ranking: Ranking,
     /// Nodes that the host has given up. That one is missing from a list proves nothing, since
     /// a node may not have met all the others yet.
     forgotten: Vec<String>,
@@ -36,10 +38,9 @@ pub(crate) struct Directory {
 pub(crate) struct Node {
     pub name: String,
     pub id: Option<u64>,
-    pub rank: Hash,
+    pub rank: usize,
     pub mirror: Option<Member>,
     pub up: bool,
-    pub draining: bool,
 }
 
 impl Node {
@@ -55,6 +56,7 @@ impl Directory {
             here: None,
             beside: None,
             nodes: None,
+            ranking: Ranking::default(),
             forgotten: Vec::new(),
             named: BTreeMap::new(),
             asked_at: None,
@@ -121,6 +123,8 @@ impl Directory {
             }
             LinkEvent::Forgotten(nodes) => self.forgotten.clone_from(nodes),
             LinkEvent::Mirrors(list) => {
+                let fit = list.iter().filter(|info| info.node.len() <= MAX_NODE_NAME_BYTES);
+                self.ranking = Ranking::new(self.worker, &Vec::from_iter(fit.cloned()));
                 let nodes = Some(self.ranked(list));
                 self.forgotten.retain(|name| list.iter().all(|info| info.node != *name));
                 self.answered = true;
@@ -157,24 +161,15 @@ impl Directory {
         }
     }
 
-    /// Rendezvous hashing: each worker has its own order, and a new node disturbs no other's place.
     fn ranked(&self, list: &[MirrorInfo]) -> Vec<Node> {
-        let mut nodes: Vec<Node> = Vec::new();
-        for info in list {
+        let listed = self.ranking.nodes().filter_map(|(name, mirror)| {
+            let address = |info: &MirrorInfo| info.keys.as_ref().map(|keys| keys.address());
+            list.iter().find(|info| info.node == name && address(info) == mirror)
+        });
+        let node = |(rank, info): (usize, &MirrorInfo)| {
             let mirror = info.keys.clone().map(|keys| Member::new(keys, Some(info.node.clone())));
-
-            let holds = |node: &Node| mirror.as_ref().is_some_and(|m| node.holds(m.address));
-            // One mirror on two nodes would be two votes on one disk.
-            if info.node.len() <= MAX_NODE_NAME_BYTES
-                && !nodes.iter().any(|node| node.name == info.node || holds(node))
-            {
-                let rank =
-                    Hash::labelled("sealrun/1/seat", &[&self.worker.0, info.node.as_bytes()]);
-                let MirrorInfo { up, draining, id, .. } = *info;
-                nodes.push(Node { name: info.node.clone(), id, rank, mirror, up, draining });
-            }
-        }
-        nodes.sort_by_key(|node| node.rank);
-        nodes
+            Node { name: info.node.clone(), id: info.id, rank, mirror, up: info.up }
+        };
+        listed.enumerate().map(node).collect()
     }
 }

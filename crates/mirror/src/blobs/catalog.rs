@@ -174,6 +174,10 @@ impl Catalog {
         usage.into_iter().collect()
     }
 
+    pub fn used_by(&self, worker: Address) -> u64 {
+        self.usage.get(&worker).copied().unwrap_or(0)
+    }
+
     /// Whom the blobs under this address are for: itself, unless it is a tray.
     pub fn worker_of(&self, owner: Address) -> Option<Address> {
         if is_tray(&owner) { self.trays.get(&owner).map(|tray| tray.0) } else { Some(owner) }
@@ -198,7 +202,7 @@ impl Catalog {
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
-        let used = self.usage.get(&worker).copied().unwrap_or(0);
+        let used = self.used_by(worker);
         let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
         quota.saturating_sub(used).min(self.spare_bytes(now))
     }

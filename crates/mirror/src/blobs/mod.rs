@@ -111,6 +111,10 @@ impl Blobs {
         self.catalog().usage()
     }
 
+    pub fn used_by(&self, worker: Address) -> u64 {
+        self.catalog().used_by(worker)
+    }
+
     /// How many more bytes this worker could store now.
     pub fn room(&self, worker: Address, now: Duration) -> u64 {
         let mut catalog = self.catalog();

@@ -91,8 +91,10 @@ impl Census {
     pub fn handle_mirrors(&mut self, list: &[MirrorInfo]) {
         let is_listed = list.iter().any(|node| address_of(node) == Some(self.own));
         let list = if is_listed { list } else { &[] };
-        if self.nodes != list {
-            self.nodes = list.into();
+        // A disk that fills voids no count.
+        let nodes = Vec::from_iter(list.iter().map(MirrorInfo::without_space));
+        if self.nodes != nodes {
+            self.nodes = nodes;
             let others = list.iter().filter_map(address_of).filter(|&it| it != self.own);
             self.peers = others.map(|mirror| (mirror, Peer::default())).collect();
             self.check_again();

@@ -155,5 +155,15 @@ impl Cluster {
 fn new_node(index: usize, rng: &mut Rng) -> (MirrorInfo, Census) {
     let keys = Identity::generate(rng).public().clone();
     let (node, census) = (format!("ws://node{index}"), Census::new(keys.address(), rng.fork()));
-    (MirrorInfo { node, keys: Some(keys), up: true, draining: false, id: Some(rng.u64()) }, census)
+    (
+        MirrorInfo {
+            node,
+            keys: Some(keys),
+            up: true,
+            draining: false,
+            id: Some(rng.u64()),
+            ..MirrorInfo::default()
+        },
+        census,
+    )
 }

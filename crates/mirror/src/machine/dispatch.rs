@@ -132,7 +132,8 @@ impl<D: Disk> Mirror<D> {
         }
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
-        let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };
+        let (left, held_bytes) = (self.left.mark(caller), self.held_bytes(caller));
+        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;
         self.stats.calls += 1;

@@ -301,6 +301,7 @@ impl Net {
             up: true,
             draining: false,
             id: None,
+            ..MirrorInfo::default()
         };
         LinkEvent::Mirrors(self.mirrors.iter().enumerate().map(info).collect())
     }

@@ -134,6 +134,7 @@ impl Cluster {
             up: self.up.contains(&node),
             draining: false,
             id: None,
+            ..MirrorInfo::default()
         };
         self.rigs.iter().enumerate().map(info).collect()
     }

@@ -21,6 +21,7 @@ use tokio_rustls::{
 };
 
 const MIN_SECRET_BYTES: usize = 16;
+const MAX_ZONE_BYTES: usize = 64;
 const MIN_MEMORY: ByteSize = ByteSize::mib(8);
 const USUAL_MEMORY: ByteSize = ByteSize::gib(1);
 
@@ -38,6 +39,10 @@ pub struct Config {
     /// The URL at which other nodes reach this one, and its lasting name [default: from --listen]
     #[arg(long, value_name = "URL")]
     pub advertise: Option<RelayUrl>,
+    /// Nodes of one zone may fail together, so a worker's copies go to different zones [default: a
+    /// zone of its own]
+    #[arg(long, value_name = "NAME", value_parser = zone_name)]
+    pub zone: Option<String>,
     /// The secret that the nodes share, from `sealrun relay secret`. Needed beyond loopback
     #[arg(long, value_name = "FILE")]
     pub cluster_secret: Option<PathBuf>,
@@ -102,6 +107,7 @@ impl Config {
         Ok(Settings {
             url: self.url(bound).to_string(),
             peers: self.peers.iter().map(RelayUrl::to_string).collect(),
+            zone: self.zone.clone(),
             access: match (self.open, on_loopback) {
                 (true, _) => Access::Open,
                 (false, true) => Access::UntilTokens,
@@ -163,6 +169,15 @@ impl Config {
         let (tls, host) = (self.tls_cert.is_some(), host.to_ascii_lowercase());
         let derived = RelayUrl { tls, host, port: bound.port(), path: "/".into() };
         self.advertise.clone().unwrap_or(derived)
+    }
+}
+
+/// Two spellings of one zone would pass for two zones, so case does not count, and blanks are refused.
+fn zone_name(text: &str) -> Result<String, String> {
+    let is_plain = text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it));
+    match is_plain && (1..=MAX_ZONE_BYTES).contains(&text.len()) {
+        true => Ok(text.to_ascii_lowercase()),
+        false => Err(format!("use 1 to {MAX_ZONE_BYTES} letters, digits, `-`, `_` and `.`")),
     }
 }
 

@@ -82,6 +82,7 @@ impl Persister {
             self.pass_on_standing();
             let results = [
                 self.store.set_no_secret(self.shared.key.is_none()),
+                if round % ROUNDS_PER_AUDIT == 0 { self.measure_disk() } else { Ok(()) },
                 self.sync_policy(),
                 self.save_membership(),
                 self.save_rule_copies(),
@@ -115,6 +116,12 @@ impl Persister {
                  has written to it again. Replace its disk once `relay status` allows that"
             );
         }
+    }
+
+    fn measure_disk(&self) -> Result<(), Error> {
+        let space = self.store.space()?;
+        self.shared.hub.with(|router, _| router.set_space(space));
+        Ok(())
     }
 
     fn sync_policy(&mut self) -> Result<(), Error> {

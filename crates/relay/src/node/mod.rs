@@ -98,6 +98,7 @@ impl Node {
         router.restore(store.keys(), usage.clone());
         router.handle_rules(store.policy()?.entries(), Now::system());
         router.set_draining(store.is_draining());
+        router.set_space(store.space()?);
         if key.is_none() && !config.peers.is_empty() && !router.is_open() {
             return Err(Error::SecretNeeded);
         }

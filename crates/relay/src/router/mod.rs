@@ -46,7 +46,10 @@ use directory::Directory;
 use forward::{Forwarder, RoutingTable};
 use pacing::Pacer;
 use sealrun_link::{frame::Frame, socket::Unfinished};
-use sealrun_protocol::{Now, PublicKeys, Rng, route::Lane};
+use sealrun_protocol::{
+    Now, PublicKeys, Rng,
+    route::{Lane, Space},
+};
 use std::time::Duration;
 
 pub const TICK: Duration = Duration::from_millis(100);
@@ -62,6 +65,8 @@ pub struct Settings {
     pub url: String,
     /// URLs of other nodes. This node's own may be among them.
     pub peers: Vec<String>,
+    /// The nodes of a zone may fail together.
+    pub zone: Option<String>,
     pub access: Access,
     /// The bound on all queued and held datagrams together. Half-sent messages get as much again,
     /// and so do unread ones.
@@ -98,7 +103,13 @@ pub struct Router {
 
 impl Settings {
     pub fn new(url: impl Into<String>, peers: Vec<String>) -> Self {
-        Self { url: url.into(), peers, access: Access::UntilTokens, memory_bytes: 1 << 30 }
+        Self {
+            url: url.into(),
+            peers,
+            zone: None,
+            access: Access::UntilTokens,
+            memory_bytes: 1 << 30,
+        }
     }
 }
 
@@ -308,6 +319,11 @@ impl Router {
 
     pub fn set_draining(&mut self, draining: bool) {
         self.cluster.set_draining(draining, &mut self.connections);
+    }
+
+    /// Call it whenever the mirror's disk has been measured.
+    pub fn set_space(&mut self, space: Space) {
+        self.cluster.set_space(space, &mut self.connections);
     }
 
     /// Asks the parties to move before a restart.

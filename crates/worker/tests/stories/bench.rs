@@ -443,6 +443,7 @@ impl Bench {
                     up: true,
                     draining: false,
                     id: None,
+                    ..MirrorInfo::default()
                 };
                 return self
                     .worker

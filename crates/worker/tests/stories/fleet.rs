@@ -38,7 +38,14 @@ fn join(mut bench: Bench) -> (Bench, Admin) {
     let replica = Replica::found("core".into(), ("ada".into(), identity.address()), Rng::seeded(2));
     let mut admin = Admin { identity, replica, successions: Vec::new() };
     let keys = Some(bench.identity.public().clone());
-    let mirrors = vec![MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None }];
+    let mirrors = vec![MirrorInfo {
+        node: "a".into(),
+        keys,
+        up: true,
+        draining: false,
+        id: None,
+        ..MirrorInfo::default()
+    }];
     admin.replica.handle_link(&LinkEvent::Mirrors(mirrors), bench.now);
 
     let terms = Terms { ttl_ms: 1000, ..Terms::default() };

@@ -6,6 +6,7 @@ mod holders;
 mod homes;
 mod moves;
 mod outputs;
+mod placement;
 mod repairs;
 mod settings;
 mod snapshots;

@@ -33,6 +33,7 @@ const AUDIT_EVERY: Duration = Duration::from_secs(1);
 pub struct Node {
     pub disk: FakeDisk,
     pub draining: bool,
+    pub zone: Option<String>,
     /// Answers in the mirror's place, with its key.
     pub liar: Option<Liar>,
     /// What release 0.4.0 left on its mirror.
@@ -208,6 +209,12 @@ impl World {
         self.step_router(node, |router, _, _| router.set_draining(draining));
     }
 
+    /// Until the node next starts.
+    #[cfg(test)]
+    pub fn set_space(&mut self, node: usize, space: sealrun_protocol::route::Space) {
+        self.step_router(node, |router, _, _| router.set_space(space));
+    }
+
     /// A command of the host's, which works whether or not the node is running.
     pub fn change_rules(&mut self, node: usize, change: impl FnOnce(&mut Policy)) {
         let mut rules = self.nodes[node].rules().clone();
@@ -288,7 +295,8 @@ impl World {
         *doubt = mirror.judge_store(memos, *doubt, std::mem::take(is_copy));
         let peers = (0..self.nodes.len()).filter(|&peer| peer != node).map(url_of).collect();
         let membership = self.nodes[node].membership.clone();
-        let settings = Settings { access: self.relay_access, ..Settings::new(url_of(node), peers) };
+        let (access, zone) = (self.relay_access, self.nodes[node].zone.clone());
+        let settings = Settings { access, zone, ..Settings::new(url_of(node), peers) };
         let mut router = Router::new(settings, membership, self.dice.rng(), now);
         router.handle_rules(self.nodes[node].rules.entries(), now);
         router.set_draining(self.nodes[node].draining);

@@ -52,6 +52,7 @@ impl World {
             keys: Some(keys(node)),
             up: node.up && !node.shown_down,
             draining: node.draining,
+            ..MirrorInfo::default()
         };
         match command {
             LinkCommand::Lookup(address) => self

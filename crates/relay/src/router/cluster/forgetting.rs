@@ -61,7 +61,7 @@ impl Forgetting {
         let due = self.unaddressed.extract_if(.., |_, sweeps| *sweeps == 0);
         let addressed = due.filter_map(|(url, _)| {
             let silent = peers.get(&url).filter(|peer| peer.node.is_none())?;
-            policy.address_forget(&url, silent.mirror.as_ref()?.address())
+            policy.address_forget(&url, silent.mirror()?.address())
         });
         addressed.collect()
     }

@@ -27,7 +27,7 @@ use sealrun_link::frame::{Frame, Status};
 use sealrun_mirror::Standing;
 use sealrun_protocol::{
     Address, Now, PublicKeys, Rng,
-    route::{Lane, MirrorInfo},
+    route::{Lane, MirrorInfo, Space},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,10 +41,15 @@ const MAX_FORGOTTEN: usize = 128;
 const DOWN_AFTER: Duration = Duration::from_secs(1);
 /// How long readiness waits for nodes that may be down.
 const SETTLE: Duration = Duration::from_secs(3);
+/// Every worker is sent the list when a disk's use has changed by one part in so many.
+const SPACE_STEPS: u64 = 50;
 
 pub struct Cluster {
     me: Member,
     mirror: OwnMirror,
+    zone: Option<String>,
+    /// As last announced.
+    space: Option<Space>,
     /// Parties and mirrored data should move to other nodes.
     draining: bool,
     /// Parties should move, but the mirror will soon be back.
@@ -81,6 +86,8 @@ impl Cluster {
         Self {
             me: Member { url: settings.url.clone(), node: rng.u64(), started_ms: now.wall_ms },
             mirror: OwnMirror::default(),
+            zone: settings.zone.clone(),
+            space: None,
             draining: false,
             stopping: false,
             slow: false,
@@ -151,6 +158,17 @@ impl Cluster {
         }
     }
 
+    pub fn set_space(&mut self, new: Space, connections: &mut Connections) {
+        let change = |old: Space| old.size.abs_diff(new.size).max(old.used.abs_diff(new.used));
+        if self.space.is_none_or(|old| change(old) > old.size / SPACE_STEPS) {
+            // The size of a ZFS dataset wavers, and each new size would move some logs.
+            let steady =
+                self.space.filter(|it| it.size.abs_diff(new.size) <= it.size / SPACE_STEPS);
+            self.space = Some(Space { used: new.used, ..steady.unwrap_or(new) });
+            self.announce(connections);
+        }
+    }
+
     pub fn begin_stop(&mut self, connections: &mut Connections) {
         self.stopping = true;
         connections.pong_parties();
@@ -181,7 +199,8 @@ impl Cluster {
 
     fn own_info(&self) -> Option<NodeInfo> {
         let mirror = self.mirror.keys.clone()?;
-        Some(NodeInfo { url: self.me.url.clone(), mirror, draining: self.draining })
+        let (url, zone) = (self.me.url.clone(), self.zone.clone());
+        Some(NodeInfo { url, mirror, draining: self.draining, zone, space: self.space })
     }
 }
 
@@ -375,24 +394,26 @@ impl Cluster {
 
     pub fn mirrors(&self, connections: &Connections, now: Now) -> Vec<MirrorInfo> {
         let others = self.peers.by_url().map(|(url, peer)| {
-            (url, &peer.mirror, self.is_up(peer, connections, now), peer.draining, peer.node)
+            (url, peer.info.as_ref(), self.is_up(peer, connections, now), peer.node)
         });
-        let (keys, id) = (&self.mirror.keys, Some(self.me.node));
-        let own = (&self.me.url, keys, keys.is_some(), self.draining, id);
+        let own = self.own_info();
+        let own = (&self.me.url, own.as_ref(), own.is_some(), Some(self.me.node));
         let mut all: Vec<_> = others.chain([own]).collect();
         // A renamed or cloned node leaves its mirror under two URLs, and it must not count twice.
         all.sort_by_key(|&(_, _, up, ..)| !up);
         let mut seen = BTreeSet::new();
-        all.retain(|(_, keys, ..)| {
-            keys.as_ref().is_none_or(|it| seen.insert((&it.signing, &it.sealing)))
+        all.retain(|(_, info, ..)| {
+            info.is_none_or(|it| seen.insert((&it.mirror.signing, &it.mirror.sealing)))
         });
         all.sort_by_key(|(url, ..)| *url);
-        let mirrors = all.into_iter().map(|(url, keys, up, draining, id)| MirrorInfo {
+        let mirrors = all.into_iter().map(|(url, info, up, id)| MirrorInfo {
             node: url.clone(),
-            keys: keys.clone(),
+            keys: info.map(|it| it.mirror.clone()),
             up,
-            draining,
+            draining: info.is_some_and(|it| it.draining),
             id,
+            zone: info.and_then(|it| it.zone.clone()),
+            space: info.and_then(|it| it.space),
         });
         mirrors.collect()
     }
@@ -516,7 +537,7 @@ impl Cluster {
     }
 
     pub fn review_reach(&mut self, connections: &mut Connections, now: Now) {
-        let known = self.peers.iter().filter(|peer| peer.mirror.is_some()).count();
+        let known = self.peers.iter().filter(|peer| peer.info.is_some()).count();
         let reached = self.up(connections, now).filter(|peer| peer.has_every_link());
         let (reached, nodes): (Vec<_>, Vec<_>) = reached.map(|it| (it.reaches, it.node)).unzip();
         if self.connectivity.handle_tick(known, &reached, connections.len(), now) {
@@ -552,6 +573,6 @@ impl Cluster {
     fn is_up(&self, peer: &Peer, connections: &Connections, now: Now) -> bool {
         let allowed = DOWN_AFTER + self.load.patience_with(peer.report.patience_ms);
         let is_recent = |heard: Option<Duration>| heard.is_some_and(|at| now.tick < at + allowed);
-        peer.mirror.is_some() && peer.last_heard(connections).into_iter().all(is_recent)
+        peer.info.is_some() && peer.last_heard(connections).into_iter().all(is_recent)
     }
 }

@@ -47,8 +47,7 @@ pub struct Peers {
 
 #[derive(Default)]
 pub struct Peer {
-    pub(super) mirror: Option<PublicKeys>,
-    pub(super) draining: bool,
+    pub(super) info: Option<NodeInfo>,
     pub(super) node: Option<u64>,
     /// How many nodes it last said that it reaches.
     pub(super) reaches: u32,
@@ -141,7 +140,7 @@ impl Peers {
 
     /// Hearsay only fills a gap. What a node said of itself stands.
     pub fn introduce(&mut self, known: NodeInfo) {
-        let unheard = self.all.get(&known.url).is_none_or(|peer| peer.mirror.is_none());
+        let unheard = self.all.get(&known.url).is_none_or(|peer| peer.info.is_none());
         if unheard && !self.aliases.contains_key(&known.url) {
             self.update(known);
         }
@@ -152,26 +151,22 @@ impl Peers {
             return;
         }
         let Some(peer) = self.ensure(&known.url) else { return };
-        if (peer.mirror.as_ref(), peer.draining) != (Some(&known.mirror), known.draining) {
-            (peer.mirror, peer.draining) = (Some(known.mirror), known.draining);
+        if peer.info.as_ref() != Some(&known) {
+            peer.info = Some(known);
             self.version += 1;
         }
     }
 
     /// A URL that was only given and never answered is left out, so that a typo does not spread.
     pub fn known(&self) -> Vec<NodeInfo> {
-        let known = self.all.iter().filter_map(|(name, peer)| {
-            let mirror = peer.mirror.clone()?;
-            Some(NodeInfo { url: name.clone(), mirror, draining: peer.draining })
-        });
-        known.collect()
+        self.all.values().filter_map(|peer| peer.info.clone()).collect()
     }
 
     /// A node that is still running stays, whatever the rules say.
     pub fn forget(&mut self, policy: &Policy) {
         let (before, forgotten) = (self.all.len(), Vec::from_iter(self.forgotten(policy)));
         self.all.retain(|name, peer| {
-            let mirror = peer.mirror.as_ref().map(|keys| keys.address());
+            let mirror = peer.mirror().map(|keys| keys.address());
             let is_gone = policy.is_forgotten(name, mirror) && forgotten.contains(&name.as_str());
             !peer.connections().is_empty() || !is_gone
         });
@@ -223,6 +218,10 @@ impl Peers {
 }
 
 impl Peer {
+    pub fn mirror(&self) -> Option<&PublicKeys> {
+        self.info.as_ref().map(|info| &info.mirror)
+    }
+
     pub fn outbound(&self, lane: Lane) -> Option<ConnectionId> {
         self.lanes[lane as usize].outbound
     }

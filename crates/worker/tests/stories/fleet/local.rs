@@ -179,7 +179,14 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
     bench.registers = before;
     admin.replica = Replica::new(admin.replica.membership().clone(), roster, Rng::seeded(3));
     let keys = Some(bench.identity.public().clone());
-    let mirror = MirrorInfo { node: "a".into(), keys, up: true, draining: false, id: None };
+    let mirror = MirrorInfo {
+        node: "a".into(),
+        keys,
+        up: true,
+        draining: false,
+        id: None,
+        ..MirrorInfo::default()
+    };
     admin.replica.handle_link(&LinkEvent::Mirrors(vec![mirror]), bench.now);
     admin.replica.read(bench.now);
     admin.answer(&mut bench);
