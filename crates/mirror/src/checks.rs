@@ -4,8 +4,10 @@
 //! after the read has arrived knows of it. Nothing is leased or cached, nothing is sent while nobody
 //! reads, and the worker is not asked, since it may be a fenced copy.
 
+use crate::policy::{follow_chain, follow_policy};
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng,
+    handover::Chain,
     policy::{Claim, Message, Policy, Question, Seat, Word},
     quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -80,7 +82,7 @@ impl<R> Checks<R> {
         blob: Option<BlobId>,
     ) -> Question {
         let nonce = [self.rng.u64(), self.rng.u64()];
-        Question { mirror, nonce, worker, version: policy.version, claim, blob }
+        Question { mirror, nonce, worker, version: policy.version, claim, blob, set: policy.set }
     }
 
     /// `own` is this mirror's word on its own [question](Self::question).
@@ -115,13 +117,23 @@ impl<R> Checks<R> {
         }
         let mut check = self.open.remove(&nonce).expect("just found");
         if word.newest > check.policy.version
-            && let Some(policy) = Policy::verify(data, check.question.worker)
+            && let Some(mut policy) = Policy::verify(data, check.question.worker)
             && policy.version > check.policy.version
         {
+            follow_policy(&mut policy, &check.policy);
             check.policy = policy;
         }
         check.words.insert(from.address(), **word);
         self.advance(check);
+    }
+
+    /// The worker's checks go on with the members of its newest set.
+    pub fn handle_chain(&mut self, chain: &Chain) {
+        let own = self.open.extract_if(.., |_, check| check.question.worker == chain.worker());
+        for (_, mut check) in Vec::from_iter(own) {
+            follow_chain(&mut check.policy, chain);
+            self.advance(check);
+        }
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent) {
@@ -144,7 +156,7 @@ impl<R> Checks<R> {
             due.into_iter().filter(|(_, check)| now < check.began_at + CHECK_PATIENCE)
         {
             check.retry_at = (now + (now - check.began_at)).min(check.began_at + CHECK_PATIENCE);
-            check.asked.retain(|mirror| check.words.contains_key(mirror));
+            check.asked = check.asked.iter().copied().filter(|&it| check.has_heard(it)).collect();
             // A silent member may have a new disk by now.
             self.list_mirrors();
             self.advance(check);
@@ -208,7 +220,7 @@ impl<R> Check<R> {
             return if self.is_wide(losses) { self.verdict_of_relay() } else { Some(true) };
         }
         // They know of a policy that they do not show, so this mirror is no longer a member.
-        self.policy.seats().all(|seat| self.words.contains_key(&seat.0)).then_some(false)
+        self.policy.seats().all(|seat| self.has_heard(seat.0)).then_some(false)
     }
 
     /// The members alone will not do where the relay's other mirrors hold the roster, or where the
@@ -228,7 +240,8 @@ impl<R> Check<R> {
         let is_enough = words.len() >= quorum::size(all.len())
             && all.iter().all(|listed| !listed.up || word(listed).is_some());
         // A log that is older than policies has no members, and its versions say nothing.
-        let is_newer = |word: &&Word| word.newest > self.policy.version;
+        let is_newer =
+            |word: &&Word| word.newest > self.policy.version || word.set > self.policy.set;
         is_enough.then(|| self.policy.members.is_empty() || !words.iter().any(is_newer))
     }
 
@@ -239,7 +252,19 @@ impl<R> Check<R> {
     }
 
     fn agrees(&self, mirror: Address) -> bool {
-        self.words.get(&mirror).is_some_and(|word| word.newest <= self.policy.version)
+        let word = self.words.get(&mirror);
+        word.is_some_and(|word| word.newest <= self.policy.version && !self.has_left_set(word))
+    }
+
+    /// A word that only awaits the news of a handover may yet agree.
+    fn has_heard(&self, mirror: Address) -> bool {
+        let word = self.words.get(&mirror);
+        word.is_some_and(|word| word.newest > self.policy.version || !self.has_left_set(word))
+    }
+
+    /// One that has yet to learn of the set has neither sealed it nor confirmed anything in it.
+    fn has_left_set(&self, word: &Word) -> bool {
+        (word.set, word.is_sealed == Some(true)) > (self.policy.set, false)
     }
 
     /// Silence is not enough. A list may be stale, so a node's new mirror must have answered.

@@ -17,10 +17,7 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 use sealrun_transfer::piece_file::SLOT_BYTES;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// For clocks that disagree about when a request expires.
 const GRACE_MS: u64 = 3600 * 1000;
@@ -36,8 +33,6 @@ pub struct LeftQuota {
 }
 
 pub struct Left {
-    /// When the members of the items' workers are next looked up.
-    pub review_at: Duration,
     run: u64,
     /// By worker, and then by place in its log. No inner map is empty.
     items: BTreeMap<Address, BTreeMap<u64, Kept>>,
@@ -53,19 +48,15 @@ struct Kept {
     expires_ms: u64,
     is_cancel: bool,
     blobs: Vec<(BlobId, u32)>,
-    members: Members,
 }
-
-/// Each set of a worker's members when an item was left.
-pub type Members = Vec<Vec<Address>>;
 
 /// An entry of a worker's log of items.
 #[derive(Encode, Decode)]
 #[cbor(flat)]
 enum Note {
-    /// With when it expires.
+    /// With when it expires. Release 0.4.0 stored a third field.
     #[n(0)]
-    Kept(#[n(0)] Box<Item>, #[n(1)] u64, #[n(2)] Option<Members>),
+    Kept(#[n(0)] Box<Item>, #[n(1)] u64, #[n(2)] Option<Vec<Vec<Address>>>),
     #[n(1)]
     Gone(#[n(0)] Vec<Hash>),
 }
@@ -78,21 +69,16 @@ impl Default for LeftQuota {
 
 impl Left {
     pub fn open<D: Disk>(store: &mut Store<D>, run: u64) -> Result<Self, Error> {
-        let mut left = Self {
-            review_at: Duration::ZERO,
-            run,
-            items: BTreeMap::new(),
-            changed: BTreeSet::new(),
-        };
+        let mut left = Self { run, items: BTreeMap::new(), changed: BTreeSet::new() };
         let logs = store.index.workers.iter().take_while(|(address, _)| is_tray(address));
         let logs = Vec::from_iter(logs.map(|(&at, log)| (at, log.first_seq()..=log.last.seq)));
         for (log, seqs) in logs {
             let mut owner = None;
             for seq in seqs {
                 match (read(store, log, seq)?, owner) {
-                    (Some(Note::Kept(item, expires_ms, members)), _) => {
+                    (Some(Note::Kept(item, expires_ms, _)), _) => {
                         owner = Some(item.cover.worker);
-                        left.insert(seq, &item, expires_ms, members.unwrap_or_default());
+                        left.insert(seq, &item, expires_ms);
                     }
                     (Some(Note::Gone(ids)), Some(worker)) => left.forget(worker, &ids),
                     _ => {}
@@ -134,11 +120,6 @@ impl Left {
 
     pub fn workers(&self) -> Vec<Address> {
         self.items.keys().copied().collect()
-    }
-
-    /// Each set on whose majority an item was left.
-    pub fn holders(&self) -> impl Iterator<Item = &Vec<Address>> {
-        self.items.values().flat_map(BTreeMap::values).flat_map(|kept| &kept.members)
     }
 
     pub fn all_bytes(&self) -> u64 {
@@ -194,13 +175,12 @@ impl Left {
         store: &mut Store<D>,
         item: Item,
         most_ms: u64,
-        members: Members,
     ) -> Result<(), Error> {
         let lifetime_ms = item.cover.lifetime_ms.min(MAX_LIFETIME_MS) + GRACE_MS;
         let (worker, expires_ms) =
             (item.cover.worker, store.index.uptime_ms + lifetime_ms.min(most_ms));
-        self.insert(next_seq(store, worker), &item, expires_ms, members.clone());
-        write(store, worker, &Note::Kept(item.into(), expires_ms, Some(members)))
+        self.insert(next_seq(store, worker), &item, expires_ms);
+        write(store, worker, &Note::Kept(item.into(), expires_ms, None))
     }
 
     /// The items after `from`, as far as one datagram holds them, and how far that is.
@@ -296,7 +276,7 @@ impl Left {
         self.items.get(&worker).into_iter().flat_map(BTreeMap::values)
     }
 
-    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64, members: Members) {
+    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64) {
         let (worker, user, blobs) =
             (item.cover.worker, item.user.address(), item.cover.blobs.clone());
         self.changed.extend((!blobs.is_empty()).then_some((worker, user)));
@@ -304,7 +284,7 @@ impl Left {
         let is_lasting = item.cover.cancels && blobs.is_empty();
         let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
         let is_cancel = item.cover.cancels;
-        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, blobs, members };
+        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, blobs };
         self.items.entry(worker).or_default().insert(seq, kept);
     }
 

@@ -6,6 +6,8 @@ mod census;
 mod copies;
 mod dispatch;
 mod doubt;
+mod fills;
+mod handovers;
 mod left;
 mod locate;
 mod maintenance;
@@ -23,6 +25,7 @@ use crate::{
     blobs::{Blobs, Gate},
     census::Census,
     checks::Checks,
+    handover::{Fills, Pool, Steward},
     left::Left,
     registers::{self, Keeper},
     space::Space,
@@ -62,6 +65,9 @@ pub struct Mirror<D> {
     reviews: census::Reviews,
     left: Left,
     surveyor: Surveyor,
+    pool: Pool,
+    steward: Steward,
+    fills: Fills<fills::Waiter>,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
@@ -98,6 +104,9 @@ impl<D: Disk> Mirror<D> {
             reviews: Default::default(),
             downloads: VecDeque::new(),
             surveyor: Surveyor::new(identity.address(), settings.lost_mirrors.clone(), rng.fork()),
+            pool: Pool::new(identity.address()),
+            steward: Steward::new(rng.fork()),
+            fills: Fills::new(identity.address(), rng.fork()),
             identity,
             rng,
             cleaner: Cleaner::default(),
@@ -140,6 +149,7 @@ impl<D: Disk> Mirror<D> {
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
+        self.note_pool(event, now);
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
         self.audits.handle_link(event);
@@ -179,6 +189,7 @@ impl<D: Disk> Mirror<D> {
             self.store.log.start_sync();
         }
         self.advance_surveys(now)?;
+        self.advance_handovers(now)?;
         self.checks.handle_timeout(now.tick);
         self.audit(now)?;
         self.serve_checked(now)?;
@@ -203,6 +214,7 @@ impl<D: Disk> Mirror<D> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])
+            .chain([self.steward.poll_timeout(), self.fills.poll_timeout()])
             .flatten()
             .chain(self.surveyor.poll_timeout())
             .min()
@@ -240,6 +252,7 @@ impl<D: Disk> Mirror<D> {
         self.restore = restore;
         self.registers.set_restore(restore);
         self.begin_audits();
+        self.look_at_every_log(Duration::ZERO);
     }
 
     /// The bytes kept for each worker that has a place.

@@ -77,6 +77,13 @@ impl Space {
         Some(self.limit(address).saturating_sub(bytes_of(store, address)).min(on_disk))
     }
 
+    /// The same for a copy from other mirrors. That is not new work, so no institute's quota holds it.
+    pub fn room_for_fill<D: Disk>(&self, store: &Store<D>, address: &Address) -> u64 {
+        let on_disk = self.free_bytes(store).saturating_sub(self.settings.min_free_bytes);
+        let limit = self.settings.quota_bytes.saturating_mul(2);
+        limit.saturating_sub(bytes_of(store, address)).min(on_disk)
+    }
+
     fn limit(&self, address: &Address) -> u64 {
         let outside = self.over_quota.get(address).copied().unwrap_or(u64::MAX);
         self.settings.quota_bytes.saturating_mul(2).min(outside)

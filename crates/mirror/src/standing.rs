@@ -38,6 +38,10 @@ impl Trust {
         }
     }
 
+    pub fn is_good(&self) -> bool {
+        self.standing == Standing::Good
+    }
+
     pub fn may_serve_deposits_of(&self, worker: Address) -> bool {
         self.standing == Standing::Good || self.writers.contains(&worker)
     }

@@ -14,6 +14,7 @@ use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng,
     Signature, codec,
     compat::{self, List, Unread, Verbatim},
+    handover::SetId,
     keys::KeyError,
     mailbox::MailboxKey,
     policy::Version,
@@ -109,6 +110,9 @@ pub struct Word {
     /// The item is left once a majority of each set has it.
     #[n(4)]
     pub members: Vec<Vec<Address>>,
+    /// That of the members. Only answers that name the same one add up to a majority.
+    #[n(5)]
+    pub set: Option<SetId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -127,7 +131,7 @@ pub struct SignedWord {
 pub enum Answer {
     #[n(0)]
     Kept,
-    /// The mirror is not one of the worker's members.
+    /// The mirror is not one of the worker's members, or they are about to change.
     #[n(1)]
     Elsewhere,
     /// The policy does not list the user.

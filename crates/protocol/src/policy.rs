@@ -169,6 +169,9 @@ pub struct Question {
     /// The blob that is to be served.
     #[n(5)]
     pub blob: Option<BlobId>,
+    /// The newest that the asker knows. It is sent the chain to any later one.
+    #[n(6)]
+    pub set: Option<SetId>,
 }
 
 /// Why somebody should get a backup, where a policy alone cannot say.
@@ -195,6 +198,12 @@ pub struct Word {
     /// It knows of no policy after this one.
     #[n(1)]
     pub newest: Version,
+    /// Nor of a set after this one.
+    #[n(6)]
+    pub set: Option<SetId>,
+    /// It has sealed that set, whose successor may have a later policy by now.
+    #[n(7)]
+    pub is_sealed: Option<bool>,
     /// It has dropped the log, or was restored, and so may have forgotten a policy.
     #[n(2)]
     pub is_lost: bool,

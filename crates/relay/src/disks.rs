@@ -67,10 +67,10 @@ impl Verdict {
     }
 
     /// On a relay that needs no tokens, workers have no institute.
-    pub fn by_institute(&self) -> BTreeMap<Option<&str>, Vec<(Address, Shortage)>> {
+    pub fn by_institute(&self) -> BTreeMap<Option<&str>, Vec<(Address, &Short)>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (&worker, Short { shortage, institute, .. }) in &self.short {
-            all.entry(institute.as_deref()).or_default().push((worker, *shortage));
+        for (&worker, short) in &self.short {
+            all.entry(short.institute.as_deref()).or_default().push((worker, short));
         }
         all
     }
@@ -79,8 +79,9 @@ impl Verdict {
     pub fn summary(&self) -> String {
         let short = (!self.short.is_empty()).then(|| {
             format!(
-                "the data of {} is short of copies. Have each run until it is no longer listed, or \
-                 if it is gone for good, run `sealrun relay reclaim` for it on every node",
+                "the data of {} is short of copies. The mirrors mend that by themselves if they can. \
+                 Have any worker that stays listed run once, or if it is gone for good, run \
+                 `sealrun relay reclaim` for it on every node",
                 workers(self.short.len())
             )
         });
@@ -101,8 +102,10 @@ impl Verdict {
         for (institute, short) in self.by_institute() {
             let name = institute.unwrap_or("no institute").escape_debug();
             lines.push(format!("short      {name}: {}", workers(short.len())));
-            for (worker, shortage) in short.iter().take(NAMED_WORKERS) {
-                lines.push(format!("           {worker}  {}", describe(*shortage).1));
+            for (worker, it) in short.iter().take(NAMED_WORKERS) {
+                let note =
+                    if it.needs_worker { ", and it must run once under this release" } else { "" };
+                lines.push(format!("           {worker}  {}{note}", describe(it.shortage).1));
             }
             if let more @ 1.. = short.len().saturating_sub(NAMED_WORKERS) {
                 lines
@@ -114,7 +117,10 @@ impl Verdict {
 
     pub fn short_json(&self) -> serde_json::Value {
         let rows = self.by_institute().into_iter().map(|(institute, short)| {
-            let named = short.iter().map(|it| json!({"worker": it.0, "reason": describe(it.1).0}));
+            let named = short.iter().map(|(worker, it)| {
+                let reason = describe(it.shortage).0;
+                json!({"worker": worker, "reason": reason, "must_run": it.needs_worker})
+            });
             json!({"institute": institute, "count": short.len(), "workers": Vec::from_iter(named)})
         });
         rows.collect()
@@ -142,11 +148,7 @@ impl fmt::Display for Obstacle {
             Self::Uncounted(nodes) => {
                 write!(out, "there is no fresh count of the copies on {}", nodes.join(", "))
             }
-            Self::Merging => write!(
-                out,
-                "a node is still merging rosters, rules and keys, or jobs that were left for a \
-                 worker need every disk until that worker has accepted them"
-            ),
+            Self::Merging => write!(out, "a node is still merging rosters, rules and keys"),
         }
     }
 }
@@ -163,6 +165,7 @@ fn describe(shortage: Shortage) -> (&'static str, &'static str) {
         Shortage::Moving => ("moving", "it is changing mirrors"),
         Shortage::Journal => ("journal", "too few mirrors have been shown to hold its journal"),
         Shortage::Results => ("results", "a result, an input or a left job has too few copies"),
+        Shortage::RebootedMirror => ("rebooted_mirror", "one of its mirrors has rebooted"),
         Shortage::Undrained => ("undrained", "it has yet to move off this node"),
     }
 }

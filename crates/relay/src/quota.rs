@@ -83,6 +83,13 @@ impl Quotas {
         }
     }
 
+    /// Gives a place to a worker that has one on other nodes, even if its institute has none left here.
+    pub fn charge(&mut self, worker: Address, institute: &str) {
+        if !self.accounts.contains_key(&worker) {
+            self.assign(worker, institute.into());
+        }
+    }
+
     /// Takes in the bytes that each worker keeps. Returns the workers that have reached a quota,
     /// and those that are charged to nobody although tokens are required.
     pub fn audit(

@@ -1,6 +1,6 @@
 """A node reboots while a workstation is off, and comes back well. Later another node is down."""
 
-from reboots import *
+from chores import *
 
 TRIGGER = not os.environ.get("CONTROL")
 
@@ -11,7 +11,7 @@ def case_a_worker_starts_on_two_of_three_mirrors():
         rig.cli("run", "w", "reagent", "tag=a", "--key", "a")
         rig.off("w")
         rig.off("relay0", reboot=TRIGGER), rig.start_relay(0)
-        time.sleep(5)
+        until(lambda: is_all_clear(rig), "the all-clear", 60)
         says = rig.cli("relay", "status", "--dir", rig.dir / "relay0").stdout.splitlines()[1]
         rig.kill("relay2")
         rig.start_worker("w")

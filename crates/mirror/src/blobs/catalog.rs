@@ -36,6 +36,10 @@ pub type Key = (Address, BlobId);
 pub struct Catalog {
     pub over_quota: HashSet<Address>,
     pub gate: Gate,
+    /// Blobs that are short of copies. They are not new work, so no institute's quota holds them.
+    pub repairs: BTreeSet<Key>,
+    /// Workers that have moved away, and whose blobs here are to go.
+    pub given_up: BTreeSet<Address>,
     pub folder: Arc<dyn Folder>,
     pub damaged: Arc<Mutex<Damaged>>,
     limits: Limits,
@@ -99,6 +103,8 @@ impl Catalog {
         let mut catalog = Self {
             over_quota,
             gate,
+            repairs: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             folder,
             damaged: Arc::default(),
             limits,
@@ -196,15 +202,27 @@ impl Catalog {
         left.filter(|&&key| !self.is_named(key, 0)).copied().collect()
     }
 
+    pub fn next_given_up(&mut self) -> Option<Key> {
+        loop {
+            let worker = *self.given_up.first()?;
+            if let Some(blob) = self.list(worker, BlobId::default()).next() {
+                return Some((worker, blob));
+            }
+            self.given_up.pop_first();
+        }
+    }
+
     fn is_named(&self, (tray, blob): Key, pieces: u32) -> bool {
         self.trays.get(&tray).and_then(|tray| tray.1.get(&blob)).is_some_and(|&most| pieces <= most)
     }
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
-        let used = self.used_by(worker);
-        let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
-        quota.saturating_sub(used).min(self.spare_bytes(now))
+        if self.over_quota.contains(&worker) { 0 } else { self.room_for_repairs(worker, now) }
+    }
+
+    pub fn room_for_repairs(&mut self, worker: Address, now: Duration) -> u64 {
+        self.limits.quota_bytes.saturating_sub(self.used_by(worker)).min(self.spare_bytes(now))
     }
 
     /// Free space, less the reserve and what is promised to workers that are still sending.
@@ -245,11 +263,15 @@ impl Catalog {
         if needed == 0 {
             return true;
         }
+        let (is_repair, charge) = (self.repairs.contains(&key), if take { needed } else { 0 });
+        let room =
+            if is_repair { self.room_for_repairs(worker, now) } else { self.room(worker, now) };
         let fits = (!is_tray(&worker) || self.is_named(key, item.count))
-            && needed <= self.room(worker, now)
-            && self
-                .worker_of(worker)
-                .is_some_and(|it| self.gate.admits(it, if take { needed } else { 0 }));
+            && needed <= room
+            && self.worker_of(worker).is_some_and(|it| self.gate.admits(it, charge) || is_repair);
+        if take || !fits {
+            self.repairs.remove(&key);
+        }
         if fits && take {
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));

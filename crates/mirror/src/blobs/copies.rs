@@ -12,6 +12,37 @@ impl Blobs {
         lock(&self.copier).want(want);
     }
 
+    /// The same for a blob that a survey has found short of copies.
+    pub(crate) fn repair(&self, want: Want) {
+        let mut catalog = self.catalog();
+        if catalog.get(want.owner, want.item.blob).is_none() {
+            catalog.repairs.insert((want.owner, want.item.blob));
+        }
+        drop(catalog);
+        self.want(want);
+    }
+
+    pub(crate) fn room_for_repairs(&self, worker: Address, now: Duration) -> u64 {
+        self.catalog().room_for_repairs(worker, now)
+    }
+
+    pub(crate) fn is_copying(&self) -> bool {
+        !lock(&self.copier).is_idle()
+    }
+
+    /// Has [`Self::drop_unwanted`] delete the worker's blobs. Returns whether there are any.
+    pub(crate) fn give_up(&self, worker: Address) -> bool {
+        let mut catalog = self.catalog();
+        let has_blobs = catalog.list(worker, BlobId::default()).next().is_some();
+        catalog.given_up.extend(has_blobs.then_some(worker));
+        has_blobs
+    }
+
+    /// Undoes [`Self::give_up`] for the blobs that are left.
+    pub(crate) fn keep(&self, worker: Address) {
+        self.catalog().given_up.remove(&worker);
+    }
+
     /// It never blocks.
     pub fn poll_copying(&self, now: Duration) -> Copying {
         let mut copier = lock(&self.copier);

@@ -11,7 +11,10 @@ pub struct Gate {
     room: Arc<dyn Fn(Address) -> u64 + Send + Sync>,
     redirects: Arc<dyn Fn(Address) -> bool + Send + Sync>,
     release: Arc<dyn Fn(Address) + Send + Sync>,
+    charge: Arc<Charge>,
 }
+
+type Charge = dyn Fn(Address, &str) + Send + Sync;
 
 impl Gate {
     pub fn new(admits: impl Fn(Address, u64) -> bool + Send + Sync + 'static) -> Self {
@@ -20,6 +23,7 @@ impl Gate {
             room: Arc::new(|_| u64::MAX),
             redirects: Arc::new(|_| true),
             release: Arc::new(drop),
+            charge: Arc::new(|_, _| {}),
         }
     }
 
@@ -36,6 +40,15 @@ impl Gate {
     /// `release` is told of each worker whose data the host has reclaimed.
     pub fn with_release(self, release: impl Fn(Address) + Send + Sync + 'static) -> Self {
         Self { release: Arc::new(release), ..self }
+    }
+
+    /// `charge` is told the institute of each worker whose log comes from other mirrors.
+    pub fn with_charge(self, charge: impl Fn(Address, &str) + Send + Sync + 'static) -> Self {
+        Self { charge: Arc::new(charge), ..self }
+    }
+
+    pub fn charge(&self, worker: Address, institute: &str) {
+        (self.charge)(worker, institute)
     }
 
     pub fn release(&self, worker: Address) {

@@ -133,7 +133,7 @@ impl Blobs {
         all.into_iter().try_for_each(|blob| self.remove(worker, blob).map(drop))?;
         let folder = self.catalog().folder_of(worker);
         unless_missing(folder.sync_names())?;
-        self.drop_unnamed()
+        self.drop_unwanted()
     }
 
     /// From now on the user may store these inputs for the worker, with so many pieces, and no others.
@@ -141,11 +141,15 @@ impl Blobs {
         self.catalog().set_left(worker, user, inputs);
     }
 
-    /// Deletes the left inputs that no item names. Call it now and then, once the mirror has been
-    /// [given](crate::Mirror::set_blobs) this store. It blocks.
-    pub fn drop_unnamed(&self) -> io::Result<()> {
+    /// Deletes the left inputs that no item names, and the blobs of workers that have moved away. Call
+    /// it now and then, once the mirror has been [given](crate::Mirror::set_blobs) this store. It blocks.
+    pub fn drop_unwanted(&self) -> io::Result<()> {
         let unnamed = self.catalog().unnamed();
-        unnamed.into_iter().try_for_each(|(tray, blob)| self.remove(tray, blob).map(drop))
+        let given_up = std::iter::from_fn(|| self.catalog().next_given_up());
+        unnamed
+            .into_iter()
+            .chain(given_up)
+            .try_for_each(|(at, blob)| self.remove(at, blob).map(drop))
     }
 
     /// These workers get no room for a new blob.

@@ -82,7 +82,7 @@ impl BlobServer {
         let folder = blobs.catalog().folder.clone();
         let _scrub = Task::spawn(scrub_daily(folder, move || blobs.catalog().all()));
         let _rescrub = Task::spawn(scrub_damaged(self.blobs.clone()));
-        let _tidy = Task::spawn(drop_unnamed(self.blobs.clone()));
+        let _tidy = Task::spawn(drop_unwanted(self.blobs.clone()));
         lock(&self.blobs.copier).waker = Some(self.news.clone().into());
         let mut storing = JoinSet::new();
         loop {
@@ -133,12 +133,13 @@ impl Deref for BlobServer {
     }
 }
 
-async fn drop_unnamed(blobs: Blobs) {
+async fn drop_unwanted(blobs: Blobs) {
     loop {
         tokio::time::sleep(TIDY_EVERY).await;
-        let (is_due, blobs) = (!blobs.catalog().unnamed().is_empty(), blobs.clone());
-        if is_due && let Err(error) = on_disk(move || blobs.drop_unnamed()).await {
-            tracing::warn!(%error, "cannot delete a left input");
+        let has_unnamed = !blobs.catalog().unnamed().is_empty();
+        let (is_due, blobs) = (has_unnamed || !blobs.catalog().given_up.is_empty(), blobs.clone());
+        if is_due && let Err(error) = on_disk(move || blobs.drop_unwanted()).await {
+            tracing::warn!(%error, "cannot delete a blob that is no longer needed");
         }
     }
 }

@@ -4,9 +4,13 @@
 //! has all of it, small results included. The rest may lag, since a start needs only their votes. Later
 //! commits are on a quorum by themselves, so one check stands until a member restarts or they change.
 
-use super::{Shortage, wire::Finding};
+use super::{
+    Shortage,
+    wire::{Finding, Known},
+};
 use sealrun_protocol::{
     Address, Hash, codec,
+    handover::SetId,
     policy::{Policy, Version},
     quorum,
 };
@@ -23,9 +27,21 @@ pub struct Members {
     version: Version,
 }
 
+/// What one mirror knows of a journal's handovers.
+#[derive(Clone, Copy, Default)]
+pub struct Handovers {
+    /// The newest of its chain, if it has one.
+    pub set: Option<SetId>,
+    /// It has sealed that set, or been filled for the next.
+    pub is_under_way: bool,
+    /// It has rebooted since the log was last shown to be current.
+    pub is_due: bool,
+}
+
 #[derive(Default)]
 pub struct Journal {
     pub bytes: u64,
+    handovers: Handovers,
     members: Members,
     end: Version,
     is_restored: bool,
@@ -65,6 +81,12 @@ impl Journal {
         self.members = members;
     }
 
+    pub fn set_handovers(&mut self, handovers: Handovers) {
+        if std::mem::replace(&mut self.handovers, handovers).set != handovers.set {
+            self.check_again();
+        }
+    }
+
     pub fn set_state(&mut self, end: Version, last_withheld: Option<u64>, is_restored: bool) {
         (self.end, self.is_restored) = (end, is_restored);
         if self.target.is_none() {
@@ -76,8 +98,8 @@ impl Journal {
         (self.target, self.findings) = (None, Vec::new());
     }
 
-    pub fn version(&self) -> Version {
-        self.members.version
+    pub fn known(&self) -> Known {
+        (self.handovers.set, self.members.version)
     }
 
     /// A newcomer that is still being filled is not, and the members speak for the journal.
@@ -85,10 +107,13 @@ impl Journal {
         self.members.all.is_empty() || self.members.all.contains(&mirror)
     }
 
-    pub fn finding_for(&self, asker: Address, version: Version) -> Finding {
-        match !self.may_rely_on(asker) && self.members.version > version {
-            true => Finding::Moved,
-            false => Finding::Holds(self.members.digest, self.end),
+    pub fn finding_for(&self, asker: Address, (set, version): Known) -> Finding {
+        if self.handovers.set > set {
+            Finding::HandedOver
+        } else if !self.may_rely_on(asker) && self.known() > (set, version) {
+            Finding::Moved
+        } else {
+            Finding::Holds(self.digest(), self.end)
         }
     }
 
@@ -103,13 +128,15 @@ impl Journal {
         let level = 1 + others().filter(|&&member| self.is_level(member)).count();
         let has_withheld =
             |it| self.end_at(it).is_some_and(|end| Some(end.1) >= self.last_withheld);
-        if !self.may_rely_on(own) || self.findings.iter().any(|(_, it)| *it == Finding::Moved) {
+        if self.findings.iter().any(|(_, it)| *it == Finding::Moved) {
             None
+        } else if !self.may_rely_on(own) {
+            self.handovers.is_under_way.then_some(Shortage::Moving)
         } else if all.is_empty() {
             Some(Shortage::UnknownMirrors)
         } else if !others().all(is_listed) {
             Some(Shortage::LostMirror)
-        } else if self.members.is_changing {
+        } else if self.is_changing() {
             Some(Shortage::Moving)
         } else if quorum::size(all.len()) == all.len() {
             Some(Shortage::FewMirrors)
@@ -118,19 +145,32 @@ impl Journal {
         } else if level < quorum::size(all.len()) || !others().copied().all(has_withheld) {
             Some(Shortage::Journal)
         } else {
-            None
+            self.handovers.is_due.then_some(Shortage::RebootedMirror)
         }
+    }
+
+    pub fn has_heard_every_member(&self, own: Address) -> bool {
+        let is_heard = |member| self.findings.iter().any(|(other, _)| other == member);
+        self.members.all.iter().all(|member| *member == own || is_heard(member))
     }
 
     /// Whether this mirror's word could end that shortage.
     pub fn awaits(&self, mirror: Address, shortage: Shortage) -> bool {
-        let is_asked = self.findings.iter().any(|(other, _)| *other == mirror);
+        let is_asked = self.findings.iter().any(|it| it.0 == mirror && it.1 != Finding::HandedOver);
         match self.members.all.contains(&mirror) {
-            true => self.members.is_changing || !self.is_level(mirror),
+            true => self.is_changing() || !self.is_level(mirror),
             // The journal may have moved there while this mirror was away.
             false if shortage == Shortage::LostMirror => !is_asked,
             false => shortage == Shortage::UnknownMirrors,
         }
+    }
+
+    fn is_changing(&self) -> bool {
+        self.members.is_changing || self.handovers.is_under_way
+    }
+
+    fn digest(&self) -> (Hash, Option<SetId>) {
+        (self.members.digest, self.handovers.set)
     }
 
     fn is_level(&self, mirror: Address) -> bool {
@@ -139,7 +179,7 @@ impl Journal {
 
     fn end_at(&self, mirror: Address) -> Option<Version> {
         match self.findings.iter().find(|(other, _)| *other == mirror)?.1 {
-            Finding::Holds(members, end) if members == self.members.digest => Some(end),
+            Finding::Holds(members, end) if members == self.digest() => Some(end),
             _ => None,
         }
     }

@@ -16,13 +16,14 @@ mod wire;
 
 pub use report::{Report, Short, Shortage};
 
-pub(crate) use journal::Members;
+pub(crate) use journal::{Handovers, Members};
 
 use crate::MIB;
 use journal::Journal;
 use peer::{List, Peer};
 use sealrun_protocol::{
     Address, Envelope, Hash, Rng, codec,
+    handover::SetId,
     policy::Version,
     route::{Datagram, MirrorInfo, Route},
 };
@@ -43,6 +44,8 @@ pub(crate) struct Census {
     short_of_results: BTreeSet<Address>,
     short: List,
     institutes: BTreeMap<Address, String>,
+    /// Mirrors that have shown an earlier chain, each with the worker.
+    behind: BTreeSet<(Address, Address)>,
     review: Review,
     rng: Rng,
 }
@@ -64,9 +67,10 @@ pub(crate) enum Held {
         last_withheld: Option<u64>,
         bytes: u64,
         is_restored: bool,
+        handovers: Handovers,
     },
-    /// Its worker has moved it. A member that was away may have no other mirror to learn that from.
-    Moved(Members),
+    /// It has moved. A member that was away may have no other mirror to learn that from.
+    Moved(Members, Option<SetId>),
     /// It was never here.
     Nothing,
     /// It has gone without its worker's word.
@@ -75,9 +79,22 @@ pub(crate) enum Held {
 
 impl Census {
     pub fn new(own: Address, mut rng: Rng) -> Self {
-        let (nodes, peers, journals, short_of_results, short, institutes) = Default::default();
+        let (nodes, peers, journals, short_of_results, short, institutes, behind) =
+            Default::default();
         let (run, review) = (rng.u64(), Review::Due);
-        Self { own, run, nodes, peers, journals, short_of_results, short, institutes, review, rng }
+        Self {
+            own,
+            run,
+            nodes,
+            peers,
+            journals,
+            short_of_results,
+            short,
+            institutes,
+            behind,
+            review,
+            rng,
+        }
     }
 
     pub fn is_listed(&self) -> bool {
@@ -120,13 +137,18 @@ impl Census {
 
     pub fn handle_worker(&mut self, worker: Address, held: Held, is_short_of_results: bool) {
         match held {
-            Held::Journal { members, end, last_withheld, bytes, is_restored } => {
+            Held::Journal { members, end, last_withheld, bytes, is_restored, handovers } => {
                 let journal = self.journals.entry(worker).or_default();
                 members.into_iter().for_each(|members| journal.set_members(members));
+                journal.set_handovers(handovers);
                 journal.set_state(end, last_withheld, is_restored);
                 journal.bytes = bytes;
             }
-            Held::Moved(to) => self.journals.entry(worker).or_default().set_members(to),
+            Held::Moved(to, set) => {
+                let journal = self.journals.entry(worker).or_default();
+                journal.set_members(to);
+                journal.set_handovers(Handovers { set, ..Handovers::default() });
+            }
             Held::Nothing => drop(self.journals.remove(&worker)),
             Held::Dropped => {
                 if self.journals.remove(&worker).is_some() {
@@ -159,7 +181,7 @@ impl Census {
         let in_turn = short.range(peer.ask_from..).chain(short.range(..peer.ask_from));
         let mut open = in_turn.filter_map(|(worker, short)| {
             let journal = self.journals.get(worker)?;
-            journal.awaits(mirror, short.shortage).then(|| (*worker, journal.version()))
+            journal.awaits(mirror, short.shortage).then(|| (*worker, journal.known()))
         });
         // One that has yet to answer may be down for months.
         let questions = open.by_ref().take(peer.run.map_or(0, |_| PAGE)).collect();
@@ -170,6 +192,21 @@ impl Census {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.peers.values().map(|peer| peer.due_at).min()
+    }
+
+    /// A mirror that is to be sent this worker's chain.
+    pub fn poll_behind(&mut self) -> Option<(Address, Address)> {
+        self.behind.pop_first()
+    }
+
+    /// Whether every member has answered, and too few have the whole journal.
+    pub fn is_uneven(&self, worker: Address) -> bool {
+        self.short.workers().get(&worker).is_some_and(|it| it.shortage == Shortage::Journal)
+            && self.journals.get(&worker).is_some_and(|it| it.has_heard_every_member(self.own))
+    }
+
+    pub fn institute_of(&self, worker: Address) -> Option<String> {
+        self.institutes.get(&worker).cloned()
     }
 
     /// The size of the worker's journal, if another mirror says that this needs a new member.
@@ -208,9 +245,11 @@ impl Census {
     }
 
     fn answer(&mut self, poll: &Poll) -> Reply {
-        let find = |(worker, version): &(Address, Version)| {
-            let journal = self.journals.get(worker);
-            journal.map_or(Finding::Nothing, |journal| journal.finding_for(poll.asker, *version))
+        let find = |&(worker, known): &(Address, _)| {
+            let journal = self.journals.get(&worker);
+            let finding = journal.map_or(Finding::Nothing, |it| it.finding_for(poll.asker, known));
+            self.behind.extend((finding == Finding::HandedOver).then_some((poll.asker, worker)));
+            finding
         };
         // Until then it could deny a journal that it has only not read yet.
         let is_reviewed = self.review == Review::Done;
@@ -252,8 +291,9 @@ impl Census {
     }
 
     fn name(&self, worker: Address, shortage: Shortage) -> Short {
+        let needs_worker = self.journals.get(&worker).is_some_and(|it| it.known().0.is_none());
         let journal_mib = self.journals.get(&worker).map_or(0, |it| it.bytes.div_ceil(MIB));
-        Short { shortage, institute: self.institutes.get(&worker).cloned(), journal_mib }
+        Short { shortage, institute: self.institute_of(worker), journal_mib, needs_worker }
     }
 
     fn view(&self) -> Hash {

@@ -2,9 +2,9 @@
 
 use super::{
     Short,
-    wire::{Page, Poll, Reply},
+    wire::{Known, Page, Poll, Reply},
 };
-use sealrun_protocol::{Address, Hash, codec, policy::Version};
+use sealrun_protocol::{Address, Hash, codec};
 use std::{collections::BTreeMap, time::Duration};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
@@ -49,7 +49,7 @@ impl Peer {
     pub fn poll(
         &mut self,
         (asker, nonce): (Address, u64),
-        questions: Vec<(Address, Version)>,
+        questions: Vec<(Address, Known)>,
         now: Duration,
     ) -> Poll {
         let workers = questions.iter().map(|(worker, _)| *worker).collect();

@@ -26,6 +26,9 @@ pub struct Short {
     /// The size of its journal, rounded up so that it seldom changes.
     #[n(2)]
     pub journal_mib: u64,
+    /// An earlier release wrote its journal, which no mirror can hand over until the worker has run.
+    #[n(3)]
+    pub needs_worker: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -53,4 +56,7 @@ pub enum Shortage {
     /// This node is being drained, and still has some of the worker's data.
     #[n(7)]
     Undrained,
+    /// Until a handover ends that mirror's doubt, the worker needs every member to start.
+    #[n(8)]
+    RebootedMirror,
 }

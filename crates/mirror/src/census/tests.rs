@@ -55,7 +55,7 @@ fn retired_mirrors_tell_a_member_that_missed_the_move_until_the_journal_is_back(
     for retired in [1, 2] {
         cluster.journals[retired].clear();
         let to = Members::of_successors(vec![Address([7; 32])], (2, 1));
-        cluster.censuses[retired].handle_worker(worker, Held::Moved(to), false);
+        cluster.censuses[retired].handle_worker(worker, Held::Moved(to, None), false);
     }
     cluster.run_for(6);
     assert!(cluster.reports().all(|it| it.uncounted.is_empty() && it.short.is_empty()));
@@ -134,6 +134,7 @@ impl Cluster {
                 last_withheld: None,
                 bytes: 1,
                 is_restored: false,
+                handovers: Handovers::default(),
             };
             census.handle_worker(*worker, held, false);
         }

@@ -2,10 +2,13 @@
 
 use super::Short;
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Address, Hash, policy::Version};
+use sealrun_protocol::{Address, Hash, handover::SetId, policy::Version};
 
 /// Of questions in a poll, and of workers in a page. Both fit in one datagram.
 pub const PAGE: usize = 1024;
+
+/// The newest set of a mirror's chain, and the version of its policy.
+pub type Known = (Option<SetId>, Version);
 
 #[derive(Encode, Decode)]
 #[cbor(flat)]
@@ -23,9 +26,9 @@ pub struct Poll {
     pub asker: Address,
     #[n(1)]
     pub nonce: u64,
-    /// Workers, each with the version of the asker's policy.
+    /// Workers, each with what the asker knows of its members.
     #[n(2)]
-    pub questions: Vec<(Address, Version)>,
+    pub questions: Vec<(Address, Known)>,
     /// The digest of the asker's copy of the list of workers that are short.
     #[n(3)]
     pub known: Hash,
@@ -69,10 +72,13 @@ pub struct Page {
 pub enum Finding {
     #[n(0)]
     Nothing,
-    /// The digest of its members, and where it ends.
+    /// The digest of its members with their set, and where it ends.
     #[n(1)]
-    Holds(#[n(0)] Hash, #[n(1)] Version),
+    Holds(#[n(0)] (Hash, Option<SetId>), #[n(1)] Version),
     /// It knows of later members, and the asker is not among them.
     #[n(2)]
     Moved,
+    /// It has a later chain, which it sends to the asker.
+    #[n(3)]
+    HandedOver,
 }

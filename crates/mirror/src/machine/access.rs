@@ -11,7 +11,7 @@ use crate::{
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Now, SessionId,
-    mailbox::{Search, Slip},
+    mailbox::Search,
     mirror::{Answer, MirrorReply},
     policy::{self, Backup, Claim, Clearance, Message, Policy, Question, Rules, Word},
     route::{Datagram, LinkCommand, Route},
@@ -92,6 +92,12 @@ impl<D: Disk> Mirror<D> {
         };
         let held = self.held_policy(question.worker)?;
         let word = self.word(question, held.as_ref().map(|(policy, _)| policy))?;
+        let is_known = |(it, _): &(Policy, _)| it.relies_on(question.mirror);
+        if word.set > question.set
+            && (self.pool.lists(question.mirror) || held.as_ref().is_some_and(is_known))
+        {
+            self.send_chain(question.mirror, question.worker);
+        }
         // It holds the backups, so it goes to present and former members alone.
         let news =
             held.filter(|(it, _)| it.version > question.version && it.relies_on(question.mirror));
@@ -239,14 +245,12 @@ impl<D: Disk> Mirror<D> {
         })
     }
 
-    /// The newest in the worker's log, and its signed bytes.
+    /// See [`crate::policy::held`].
     pub(super) fn held_policy(
         &mut self,
         worker: Address,
     ) -> Result<Option<(Policy, Vec<u8>)>, Error> {
-        let slip = mailbox::filed_under(&mut self.store, worker, &Policy::tag())?;
-        let Some(Slip(_, Some(deposit))) = slip else { return Ok(None) };
-        Ok(Policy::verify(&deposit.letter, worker).map(|policy| (policy, deposit.letter)))
+        crate::policy::held(&mut self.store, worker)
     }
 
     fn word(&mut self, question: Question, held: Option<&Policy>) -> Result<Word, Error> {
@@ -273,7 +277,10 @@ impl<D: Disk> Mirror<D> {
         };
         let blob = question.blob.filter(|_| held.is_some_and(|it| it.version == newest));
         let undeleted_since = blob.and_then(|blob| self.undeleted_since(question.worker, blob));
-        Ok(Word { question, newest, is_lost, objects, undeleted_since })
+        let tenure = self.store.acceptor(&question.worker).map(|it| it.tenure());
+        let (set, is_sealed) =
+            (tenure.map(|it| it.set), tenure.and_then(|it| it.sealed.and(Some(true))));
+        Ok(Word { question, newest, set, is_sealed, is_lost, objects, undeleted_since })
     }
 }
 

@@ -3,10 +3,12 @@
 use super::{Mirror, has_gone_back};
 use crate::{
     Error,
-    census::{Held, Members, Report},
+    census::{Handovers, Held, Members, Report},
     registers,
 };
-use sealrun_protocol::{Address, Now, left::is_tray, policy::Policy, route::LinkCommand};
+use sealrun_protocol::{
+    Address, Now, handover::SetId, left::is_tray, policy::Policy, route::LinkCommand,
+};
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,9 +23,9 @@ pub(super) struct Reviews {
     due_at: Duration,
     /// Where the review that is under way goes on.
     from: Option<Address>,
-    /// The entry of each policy that was read, and its log's term then. Only a later term can
-    /// put another entry in that place.
-    read: BTreeMap<Address, (Option<u64>, u64)>,
+    /// The entry of each policy that was read, and its log's term and set then. Only a later term
+    /// can put another entry in that place.
+    read: BTreeMap<Address, (Option<u64>, u64, Option<SetId>)>,
 }
 
 impl<D: Disk> Mirror<D> {
@@ -59,8 +61,11 @@ impl<D: Disk> Mirror<D> {
             (self.reviews.due_at, self.reviews.from) = (now.tick, None);
         }
         if self.census.is_listed() && self.reviews.due_at <= now.tick {
-            self.review_some()?;
+            self.review_some(now)?;
             self.reviews.due_at = now.tick + self.reviews.from.map_or(REVIEW_EVERY, |_| STEP_PAUSE);
+        }
+        while let Some((mirror, worker)) = self.census.poll_behind() {
+            self.send_chain(mirror, worker);
         }
         while let Some(poll) = self.census.poll_datagram(now.tick) {
             self.commands.push_back(LinkCommand::Send(poll));
@@ -68,7 +73,7 @@ impl<D: Disk> Mirror<D> {
         Ok(())
     }
 
-    fn review_some(&mut self) -> Result<(), Error> {
+    fn review_some(&mut self, now: Now) -> Result<(), Error> {
         if self.reviews.from.is_none() {
             self.census.begin_review();
             self.space.keep_repairs(|worker| self.census.repair_bytes(worker).is_some());
@@ -81,27 +86,36 @@ impl<D: Disk> Mirror<D> {
                 self.reviews.from = Some(worker);
                 return Ok(());
             }
-            cost += self.review(worker)?;
+            cost += self.review(worker, now)?;
         }
         self.census.end_review();
         Ok(())
     }
 
     /// Returns what that cost.
-    pub(super) fn review(&mut self, worker: Address) -> Result<usize, Error> {
+    pub(super) fn review(&mut self, worker: Address, now: Now) -> Result<usize, Error> {
         let held = self.journal_of(worker)?;
         let has_read = matches!(held, Held::Journal { members: Some(_), .. });
         self.census.handle_worker(worker, held, self.is_short_of_copies(worker));
+        if self.census.is_uneven(worker) {
+            self.steward.watch(worker, now.tick + REVIEW_EVERY);
+        }
         Ok(if has_read { POLICY_COST } else { 1 })
     }
 
     fn journal_of(&mut self, worker: Address) -> Result<Held, Error> {
         let Some(log) = self.store.worker(&worker) else { return Ok(Held::Nothing) };
+        let (own, acceptor) = (self.identity.address(), log.acceptor.as_deref());
+        let newest = acceptor.map(|it| it.chain().newest());
+        let set = newest.map(|it| it.id);
         if log.bytes == 0 || log.successors.is_some() {
             self.reviews.read.remove(&worker);
             return Ok(match (&log.successors, log.retired_in.zip(log.retired_at)) {
                 (Some(all), _) if all.is_empty() => Held::Dropped,
-                (Some(all), Some(at)) => Held::Moved(Members::of_successors(all.clone(), at)),
+                (Some(all), Some(at)) => Held::Moved(Members::of_successors(all.clone(), at), set),
+                _ if let Some(to) = newest.filter(|it| !it.names(own)) => {
+                    Held::Moved(Members::of_successors(to.addresses().collect(), (0, 0)), set)
+                }
                 _ => Held::Nothing,
             });
         }
@@ -109,10 +123,15 @@ impl<D: Disk> Mirror<D> {
         let (bytes, is_restored) = (log.used_bytes(), has_gone_back(self.restore, log.level_since));
         let last_withheld = log.results.as_ref().and_then(|it| Some(it.lacks?.1));
         let mut members = None;
-        if self.reviews.read.insert(worker, (place, end.0)) != Some((place, end.0)) {
+        let is_under_way = acceptor.is_some_and(|it| {
+            it.tenure().sealed.is_some() || it.needs_copy(own) && !it.chain().newest().names(own)
+        });
+        let is_due = set.is_some() && log.is_in_doubt(self.restore);
+        let handovers = Handovers { set, is_under_way, is_due };
+        if self.reviews.read.insert(worker, (place, end.0, set)) != Some((place, end.0, set)) {
             let policy = self.held_policy(worker)?;
             members = Some(policy.map(|(policy, _)| Members::of(&policy)).unwrap_or_default());
         }
-        Ok(Held::Journal { members, end, last_withheld, bytes, is_restored })
+        Ok(Held::Journal { members, end, last_withheld, bytes, is_restored, handovers })
     }
 }

@@ -24,6 +24,10 @@ impl<D: Disk> Mirror<D> {
         self.policy_entry(worker).is_some() && self.surveyor.is_short(worker)
     }
 
+    pub(super) fn are_copies_made(&self, worker: Address) -> bool {
+        self.surveyor.is_settled(worker) || self.holdings(worker, None, 1).is_empty()
+    }
+
     pub(super) fn doubt_all_copies(&mut self, now: Now) {
         for &worker in self.store.index.workers.keys() {
             if self.policy_entry(worker).is_some() {
@@ -51,6 +55,10 @@ impl<D: Disk> Mirror<D> {
             // The host may have reclaimed its blobs with its log.
             self.surveyor.forget(worker);
         }
+        self.survey_by_policy(worker, now)
+    }
+
+    pub(super) fn survey_by_policy(&mut self, worker: Address, now: Now) -> Result<(), Error> {
         match self.live_policy(worker)? {
             Some(policy) => self.surveyor.handle_policy(worker, &policy, now.tick),
             None => self.surveyor.forget(worker),
@@ -70,7 +78,7 @@ impl<D: Disk> Mirror<D> {
         }
         let output = self.surveyor.advance(now.tick);
         if let Some(blobs) = &self.blobs {
-            output.blobs.into_iter().for_each(|want| blobs.want(want));
+            output.blobs.into_iter().for_each(|want| blobs.repair(want));
         }
         for (to, ask) in output.asks {
             if to == self.identity.address() {
@@ -93,6 +101,7 @@ impl<D: Disk> Mirror<D> {
                     false => Ok(()),
                 }
             }
+            Some((from, Message::Handover(message))) => self.handle_handover(from, *message, now),
             None => self.reject(),
         }
     }
@@ -112,7 +121,12 @@ impl<D: Disk> Mirror<D> {
     /// A list needs no check of the policy, since each copy that follows from it gets one.
     fn handle_ask(&mut self, asker: Address, ask: Ask, now: Now) -> Result<(), Error> {
         let has_moved = match self.live_policy(ask.worker)? {
+            // The asker would take a refusal to mean that there is nothing here.
+            Some(it) if it.set < ask.set && !it.relies_on(asker) => return Ok(()),
             Some(it) if it.relies_on(asker) && !ask.topic.is_data() => {
+                if matches!(ask.topic, Topic::Deleted(_)) {
+                    self.surveyor.hasten(ask.worker, now.tick);
+                }
                 return self.serve_ask(asker, &ask, true, now);
             }
             Some(it) => it.version > ask.version && !it.relies_on(asker),
@@ -163,7 +177,8 @@ impl<D: Disk> Mirror<D> {
                     bytes <= MAX_ENTRY_PAYLOAD_BYTES / 2
                 });
                 let is_last = found < PAGE_HOLDINGS && holdings.len() == found;
-                let room = self.blobs.as_ref().map_or(0, |blobs| blobs.room(worker, now.tick));
+                let room =
+                    self.blobs.as_ref().map_or(0, |blobs| blobs.room_for_repairs(worker, now.tick));
                 Answer::Page(Page { holdings, is_last, room })
             }
             Topic::Items(ids) => {
@@ -175,7 +190,8 @@ impl<D: Disk> Mirror<D> {
                 Answer::Lacking(seqs, next)
             }
             Topic::Results(seqs) => {
-                let (tried, parcels) = self.store.read_results(&worker, seqs)?;
+                let (tried, parcels) =
+                    self.store.read_parcels(&worker, seqs.iter().copied(), None)?;
                 Answer::Results(tried, parcels)
             }
             Topic::Deleted(blobs) => {

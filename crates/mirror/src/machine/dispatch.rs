@@ -53,7 +53,6 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
-                self.review_reliance(now)?;
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;
@@ -139,7 +138,7 @@ impl<D: Disk> Mirror<D> {
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {
-            worker.heard_ms = self.store.index.uptime_ms;
+            (worker.heard_ms, worker.called_at) = (self.store.index.uptime_ms, Some(now.tick));
         }
         let session = self.sessions.get_mut(&id).expect("just used");
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);

@@ -4,11 +4,7 @@
 //! knows of each confirmed revocation and change of members.
 
 use super::{MAX_PENDING_BYTES, Mirror};
-use crate::{
-    Error,
-    left::{Left, Members},
-    registers::Reliance,
-};
+use crate::{Error, left::Left};
 use sealrun_protocol::{
     Address, Envelope, Hash, Now, codec,
     left::{Answer, Item, Limit, MAX_BLOBS, Mark, Word},
@@ -18,10 +14,6 @@ use sealrun_protocol::{
     route::{Datagram, Delivery},
 };
 use sealrun_storage::Disk;
-use std::time::Duration;
-
-/// At most, since it reads a policy for each worker that has items.
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 impl<D: Disk> Mirror<D> {
     pub(super) fn handle_leave(&mut self, delivery: &Delivery, now: Now) -> Result<(), Error> {
@@ -39,6 +31,7 @@ impl<D: Disk> Mirror<D> {
         let (worker, id) = (item.cover.worker, item.id());
         let successors = self.store.worker(&worker).and_then(|log| log.successors.clone());
         let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
+        let set = policy.as_ref().and_then(|(policy, _)| policy.set);
         let (answer, version, members) = match policy {
             // It cannot say who may leave what, and the other members may.
             Some((policy, _)) if policy.rules.are_unknown => return self.reject(),
@@ -47,7 +40,7 @@ impl<D: Disk> Mirror<D> {
             }
             None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
         };
-        let word = Word { worker, item: id, answer, version, members }.sign(&self.identity);
+        let word = Word { worker, item: id, answer, version, members, set }.sign(&self.identity);
         let head = Envelope::Left(word.into()).encode();
         self.reply(Left::log_of(worker), Datagram::new(delivery.from, head));
         self.store.spill()
@@ -69,29 +62,6 @@ impl<D: Disk> Mirror<D> {
         self.name_left_inputs();
         let (mark, items) = self.left.read(&mut self.store, worker, from)?;
         Ok((mirror::Answer::Left(mark, done), codec::encode(&items)))
-    }
-
-    /// Works out which disks the items depend on, for the host who would replace one.
-    pub(super) fn review_reliance(&mut self, now: Now) -> Result<(), Error> {
-        if now.tick < self.left.review_at {
-            return Ok(());
-        }
-        self.left.review_at = now.tick + REVIEW_EVERY;
-        self.registers.reliance = Reliance::default();
-        self.left.holders().for_each(|set| self.registers.reliance.add(set));
-        for worker in self.left.workers() {
-            // The worker needs most of its present members too, to keep its epoch.
-            if self.store.worker(&worker).is_some_and(|log| log.successors.is_none())
-                && let Some((policy, _)) = self.held_policy(worker)?
-            {
-                self.rely_on(&policy);
-            }
-        }
-        Ok(())
-    }
-
-    fn rely_on(&mut self, policy: &Policy) {
-        members_in(policy).iter().for_each(|set| self.registers.reliance.add(set));
     }
 
     pub(super) fn name_left_inputs(&mut self) {
@@ -130,7 +100,8 @@ impl<D: Disk> Mirror<D> {
         now: Now,
     ) -> Result<Answer, Error> {
         let worker = item.cover.worker;
-        if !policy.names(self.identity.address()) {
+        // The next set gets only the items that came before the seal.
+        if !policy.names(self.identity.address()) || self.is_sealed_in(worker, policy) {
             return Ok(Answer::Elsewhere);
         } else if policy.rules.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);
@@ -155,13 +126,12 @@ impl<D: Disk> Mirror<D> {
         if let Some(limit) = self.left.obstacle(&item, quota, spare_bytes, room).or(short) {
             return Ok(Answer::Full(limit));
         }
-        self.left.keep(&mut self.store, item, most_ms, members_in(policy))?;
-        self.rely_on(policy);
+        self.left.keep(&mut self.store, item, most_ms)?;
         self.name_left_inputs();
         Ok(Answer::Kept)
     }
 }
 
-fn members_in(policy: &Policy) -> Members {
+fn members_in(policy: &Policy) -> Vec<Vec<Address>> {
     policy.members.iter().map(|set| set.iter().map(|it| it.0).collect()).collect()
 }

@@ -9,6 +9,7 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn maintain(&mut self, now: Now) -> Result<(), Error> {
         self.maintenance_at = now.tick + self.settings.maintenance_interval;
         self.clean_at.get_or_insert(now.tick);
+        self.fills.forget_ended(now.tick);
         if self.publishing {
             self.publish();
         }

@@ -82,12 +82,13 @@ impl<D: Disk> Mirror<D> {
             self.left.drop(&mut self.store, worker, |_| true)?;
             self.name_left_inputs();
             self.gate.release(worker);
+            self.fills.cancel(worker);
             if let Some(log) = self.store.worker(&worker).filter(|log| log.bytes > 0) {
                 let call = log.newest_call.saturating_add(1);
                 self.store.add(&Record::Change(worker, Change::Call(call)))?;
                 self.store.add(&Record::Change(worker, Change::Retire(Vec::new(), None)))?;
                 self.store.spill()?;
-                self.review(worker)?;
+                self.review(worker, now)?;
                 self.maintenance_at = now.tick;
             }
         }

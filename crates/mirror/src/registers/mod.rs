@@ -14,11 +14,9 @@
 
 mod old_claims;
 mod peers;
-mod reliance;
 mod standing;
 mod values;
 
-pub use reliance::Reliance;
 pub use values::{has_removed, has_renewed, is_register};
 
 use crate::{
@@ -53,11 +51,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
 
-type Page = (Vec<Value>, Vec<Redirect>, Reliance);
+type Page = (Vec<Value>, Vec<Redirect>);
 
 pub struct Keeper {
-    /// Of this mirror's own left items.
-    pub reliance: Reliance,
     standing: Standing,
     /// What the disk has of that.
     saved: Option<Standing>,
@@ -108,19 +104,7 @@ impl Keeper {
         redirected.for_each(|(&worker, _)| changes.note(worker));
         let (peers, (restore, votes, waiting, waiting_bytes)) =
             (Peers::new(own, rng), Default::default());
-        let reliance = Reliance::default();
-        Ok(Self {
-            reliance,
-            standing,
-            saved,
-            restore,
-            peers,
-            changes,
-            claims,
-            votes,
-            waiting,
-            waiting_bytes,
-        })
+        Ok(Self { standing, saved, restore, peers, changes, claims, votes, waiting, waiting_bytes })
     }
 
     pub fn note_redirect(&mut self, worker: Address) {
@@ -147,12 +131,14 @@ impl Keeper {
         self.has_merged() || self.peers.is_alone()
     }
 
-    /// Whether every listed node answers and has a vote, and no left item needs every disk.
+    /// Whether every listed node answers and has a vote.
     pub fn may_lose_a_disk(&self) -> bool {
-        self.has_merged()
-            && !self.peers.is_alone()
-            && self.peers.are_all_voting()
-            && self.peers.can_spare_a_disk(&self.reliance)
+        self.has_merged() && !self.peers.is_alone() && self.peers.are_all_voting()
+    }
+
+    /// Whether that mirror has been one of the relay's, as far as this one has seen.
+    pub fn has_known(&self, mirror: Address) -> bool {
+        self.standing.mirrors.values().chain(&self.standing.replaced).any(|&it| it == mirror)
     }
 
     /// The slot whose sync every answer must await.
@@ -218,7 +204,7 @@ impl Keeper {
             Exchange::Page { nonce, has_vote, .. } => (nonce, has_vote),
         };
         let Some(peer) = self.peers.awaited(nonce) else { return Ok(None) };
-        let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else {
+        let Ok((page, redirects)) = codec::decode::<Page>(data) else {
             return Ok(None);
         };
         for to in redirects.into_iter().take(VALUES_PER_PAGE) {
@@ -255,7 +241,7 @@ impl Keeper {
                 self.votes.entry(key).or_default().insert(peer, vote);
             }
         }
-        self.peers.handle_page(&message, reliance, now.tick);
+        self.peers.handle_page(&message, now.tick);
         Ok(None)
     }
 
@@ -420,7 +406,6 @@ impl Keeper {
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
-        page.2 = self.reliance.clone();
         while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {

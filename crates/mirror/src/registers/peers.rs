@@ -3,7 +3,6 @@
 //! Reads are numbered. A peer has been *read for* a number once all that it held has come, in answer
 //! to a poll that was first sent after that number was given out.
 
-use super::Reliance;
 use sealrun_protocol::{
     Address, Envelope, Rng, backoff,
     fleet::{Cursor, Exchange},
@@ -41,7 +40,6 @@ struct Peer {
     poll: Option<(u64, u64)>,
     read_for: u64,
     has_vote: bool,
-    reliance: Reliance,
     /// Polls since it last answered with a vote.
     polls: u32,
     due_at: Duration,
@@ -96,11 +94,11 @@ impl Peers {
     }
 
     /// Call it once the page's values are stored.
-    pub fn handle_page(&mut self, page: &Exchange, reliance: Reliance, now: Duration) {
+    pub fn handle_page(&mut self, page: &Exchange, now: Duration) {
         let &Exchange::Page { nonce, cursor, is_last, has_vote } = page else { return };
         for peer in self.peers.iter_mut().flatten() {
             let Some((_, read)) = peer.poll.take_if(|(open, _)| *open == nonce) else { continue };
-            (peer.cursor, peer.has_vote, peer.reliance) = (cursor, has_vote, reliance.clone());
+            (peer.cursor, peer.has_vote) = (cursor, has_vote);
             if has_vote {
                 peer.polls = 0;
             }
@@ -169,12 +167,6 @@ impl Peers {
     /// Whether each answers, and has a vote.
     pub fn are_all_voting(&self) -> bool {
         self.are_all_read() && self.iter().all(Peer::is_voting)
-    }
-
-    /// Whether what users have left here and on the peers would outlast one more disk.
-    pub fn can_spare_a_disk(&self, own: &Reliance) -> bool {
-        let exists = |mirror| mirror == self.own || self.mirrors().any(|peer| peer.1 == mirror);
-        self.iter().map(|peer| &peer.reliance).chain([own]).all(|it| it.has_a_spare(exists))
     }
 
     fn iter(&self) -> impl Iterator<Item = &Peer> {

@@ -1,15 +1,25 @@
-//! Small results on their way from one mirror to another that was given their entries without them.
+//! Entries and small results on their way from one mirror to another.
 
 use super::Store;
 use crate::Error;
 use sealrun_parcel::{Parcel, Part};
-use sealrun_protocol::{Address, Hash, limits::MAX_ENTRY_PAYLOAD_BYTES};
+use sealrun_protocol::{Address, Hash, limits::MAX_ENTRY_PAYLOAD_BYTES, mirror::Position};
 use sealrun_storage::Disk;
 
 /// Bounds the reading that one question costs.
 const MAX_ENTRIES: usize = 64;
 
 impl<D: Disk> Store<D> {
+    pub fn position(&mut self, worker: &Address, seq: u64) -> Result<Option<Position>, Error> {
+        let Some(at) = self.locate(worker, seq) else { return Ok(None) };
+        Ok(Some(self.read(at, &mut Vec::new())?.position()))
+    }
+
+    pub fn is_signed(&mut self, worker: &Address, seq: u64) -> Result<bool, Error> {
+        let Some(at) = self.locate(worker, seq) else { return Ok(false) };
+        Ok(self.read(at, &mut Vec::new())?.has_signature())
+    }
+
     /// Some entries from this one on that lack results, and the one from which to look for more.
     pub fn withheld(
         &mut self,
@@ -27,16 +37,17 @@ impl<D: Disk> Store<D> {
     }
 
     /// As many of these entries as one datagram holds, and their parcels.
-    pub fn read_results(
+    pub fn read_parcels(
         &mut self,
         worker: &Address,
-        seqs: &[u64],
+        seqs: impl Iterator<Item = u64>,
+        held_from: Option<u64>,
     ) -> Result<(u32, Vec<u8>), Error> {
         let (mut tried, mut data) = (0, Vec::new());
-        for &seq in seqs.iter().take(MAX_ENTRIES) {
+        for seq in seqs.take(MAX_ENTRIES) {
             let before = data.len();
             if let Some(at) = self.locate(worker, seq) {
-                self.send(at, None, &mut data)?;
+                self.send(at, held_from, &mut data)?;
             }
             if before > 0 && data.len() > MAX_ENTRY_PAYLOAD_BYTES {
                 data.truncate(before);

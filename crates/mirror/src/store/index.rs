@@ -13,7 +13,10 @@ use sealrun_protocol::{
     mailbox::{ByteTag, Slip},
     mirror::{Ballot, Position, Redirect, Release},
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// A log may have one tag for this many of its bytes, so that its quota bounds their memory too. A
 /// job takes several times as much for each of its tags.
@@ -87,6 +90,9 @@ pub struct Worker {
     /// `None` until the worker, or another mirror, has shown a chain.
     #[n(17)]
     pub acceptor: Option<Box<Acceptor>>,
+    /// The tick of the worker's last call, if there has been one since the mirror started.
+    #[cbor(skip)]
+    pub called_at: Option<Duration>,
     /// What it used when it went past its room in order to free some.
     #[cbor(skip)]
     pub overdrawn_from: Option<u64>,
@@ -169,6 +175,9 @@ impl Index {
                 worker.drop_entries(.., live);
                 (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
             }
+            Record::Change(_, Change::Refilled) => {
+                (worker.dropped, worker.successors, worker.retired_in) = (None, None, None);
+            }
             Record::Change(_, Change::Recovery(owner, envelope)) => {
                 worker.recovery = Some(Recovery { owner: *owner, envelope: envelope.clone() });
             }
@@ -226,6 +235,16 @@ impl Worker {
     /// One that has only left a redirect here has none.
     pub fn has_place(&self) -> bool {
         self.redirect.is_none() || self.ballot != Ballot::default() || self.bytes > 0
+    }
+
+    /// Whether the log has gone without its worker's word, and not to other mirrors.
+    pub fn is_reclaimed(&self) -> bool {
+        self.bytes == 0 && self.successors.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// Whether that doubt of the store has yet to be settled for this log.
+    pub fn is_in_doubt(&self, doubt: Option<u64>) -> bool {
+        doubt.is_some() && doubt != self.level_since
     }
 
     pub fn lacks_from(&self) -> Option<u64> {

@@ -88,6 +88,9 @@ pub enum Change {
     /// With any doubt of the store that its newest set ends.
     #[n(9)]
     Acceptor(#[n(0)] Box<Acceptor>, #[n(1)] Option<u64>),
+    /// A fill has made good the log that was dropped, even if that was longer.
+    #[n(10)]
+    Refilled,
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }

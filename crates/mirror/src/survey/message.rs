@@ -4,6 +4,7 @@
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, BlobId, Envelope, Hash, Identity, KeyProof, Label, Signature, codec,
+    handover::SetId,
     left::Item,
     policy::Version,
     route::{Datagram, Route},
@@ -17,6 +18,8 @@ pub enum Message {
     /// With the question's worker and nonce.
     #[n(1)]
     Tell(#[n(0)] Address, #[n(1)] u64, #[n(2)] Answer),
+    #[n(2)]
+    Handover(#[n(0)] Box<crate::handover::Message>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -30,6 +33,9 @@ pub struct Ask {
     pub version: Version,
     #[n(3)]
     pub topic: Topic,
+    /// The newest that the asker knows.
+    #[n(4)]
+    pub set: Option<SetId>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

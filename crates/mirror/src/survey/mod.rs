@@ -82,6 +82,14 @@ impl Surveyor {
         }
     }
 
+    /// Another mirror has found copies short, so this one may have missed a source.
+    pub fn hasten(&mut self, worker: Address, now: Duration) {
+        let is_late = self.workers.get(&worker).is_some_and(|it| it.due_at > now + LONGEST_RETRY);
+        if is_late && !self.rounds.contains_key(&worker) {
+            self.schedule(worker, now + GRACE);
+        }
+    }
+
     /// This mirror no longer has its log.
     pub fn forget(&mut self, worker: Address) {
         self.rounds.remove(&worker);
@@ -111,8 +119,7 @@ impl Surveyor {
             return self.end(worker, Outcome::Unanswered, now);
         };
         let (names, rng) = ([self.own, worker], &mut self.rng);
-        self.rounds
-            .insert(worker, Round::new(names, policy.version, parties, watched.settled, rng));
+        self.rounds.insert(worker, Round::new(names, policy, parties, watched.settled, rng));
     }
 
     pub fn expects(&self, from: Address, worker: Address, nonce: u64) -> bool {
@@ -149,6 +156,11 @@ impl Surveyor {
     /// Whether it lacks a copy, or may.
     pub fn is_short(&self, worker: Address) -> bool {
         self.workers.get(&worker).is_some_and(|it| it.short != Some(0))
+    }
+
+    /// Whether all that this mirror has was found on a quorum of the members.
+    pub fn is_settled(&self, worker: Address) -> bool {
+        self.workers.get(&worker).is_some_and(|it| it.short == Some(0) && it.settled.is_some())
     }
 
     fn end(&mut self, worker: Address, outcome: Outcome, now: Duration) {

@@ -3,7 +3,7 @@
 
 use super::{Answer, Ask, Name, Topic, plan::Plan};
 use crate::blobs::Want;
-use sealrun_protocol::{Address, Hash, Rng, codec, left::MAX_ITEMS, policy::Version, quorum};
+use sealrun_protocol::{Address, Hash, Rng, codec, left::MAX_ITEMS, policy::Policy, quorum};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -59,14 +59,14 @@ pub struct Round {
 impl Round {
     pub fn new(
         [own, worker]: [Address; 2],
-        version: Version,
+        &Policy { version, set, .. }: &Policy,
         parties: Parties,
         settled: Option<Hash>,
         rng: &mut Rng,
     ) -> Self {
         Self {
             own,
-            ask: Ask { worker, nonce: rng.u64(), version, topic: Topic::Digest },
+            ask: Ask { worker, nonce: rng.u64(), version, topic: Topic::Digest, set },
             waiting: &parties.needed | &parties.optional,
             parties,
             answers: BTreeMap::new(),

@@ -70,6 +70,10 @@ fn gate(shared: Weak<Shared>) -> Gate {
     let same = shared.clone();
     let release =
         move |worker| same.upgrade().iter().for_each(|it| lock(&it.quotas).release(worker));
+    let same = shared.clone();
+    let charge = move |worker, institute: &str| {
+        same.upgrade().iter().for_each(|it| lock(&it.quotas).charge(worker, institute));
+    };
     Gate::new(move |worker, bytes| {
         let Some(shared) = shared.upgrade() else { return false };
         let mut quotas = lock(&shared.quotas);
@@ -77,5 +81,6 @@ fn gate(shared: Weak<Shared>) -> Gate {
     })
     .with_room(room)
     .with_release(release)
+    .with_charge(charge)
     .with_redirects(admits_redirect)
 }

@@ -82,7 +82,7 @@ impl World {
         self.poll_copying(node);
         let Some(server) = self.nodes[node].blobs() else { return };
         // After a failure it is tried again.
-        let _ = server.blobs.drop_unnamed();
+        let _ = server.blobs.drop_unwanted();
         let was_idle = server.answers.is_empty();
         server.answers.extend(std::iter::from_fn(|| server.blobs.poll_answer()));
         if was_idle && !server.answers.is_empty() {

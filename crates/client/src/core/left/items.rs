@@ -5,6 +5,7 @@ use bytes::Bytes;
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
     Address, Envelope, Hash, JobId, PublicKeys, codec,
+    handover::SetId,
     left::{Answer, Item, SignedWord},
     policy::Version,
     quorum,
@@ -31,6 +32,7 @@ const MIRRORS_IN_A_DATAGRAM: usize = 8;
 pub struct Members {
     /// Only these are believed: the card's, the relay's, and any that one of them names.
     known: BTreeSet<Address>,
+    set: Option<SetId>,
     version: Version,
     pub sets: Vec<Vec<Address>>,
     pub keys: BTreeMap<Address, PublicKeys>,
@@ -44,7 +46,8 @@ struct Sent {
     data: Bytes,
     step: Step,
     jobs: Vec<JobId>,
-    answers: BTreeMap<Address, Answer>,
+    /// Each with the set in which it was given.
+    answers: BTreeMap<Address, (Option<SetId>, Answer)>,
     /// In this try.
     asked: BTreeSet<Address>,
     tries: u32,
@@ -70,8 +73,8 @@ impl Members {
         }
         self.keys.insert(mirror, signed.mirror.clone());
         self.add(word.members.concat());
-        if word.version > self.version {
-            (self.version, self.sets) = (word.version, word.members.clone());
+        if (word.set, word.version) > (self.set, self.version) {
+            (self.set, self.version, self.sets) = (word.set, word.version, word.members.clone());
         }
         true
     }
@@ -103,8 +106,10 @@ impl Items {
 
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
         if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
-            let answer = sent.answers.entry(mirror.address()).or_insert(word.answer);
-            *answer = if *answer == Answer::Kept { Answer::Kept } else { word.answer };
+            let new = (word.set, word.answer);
+            let rank = |&(set, answer): &_| (set, answer == Answer::Kept);
+            let known = sent.answers.entry(mirror.address()).or_insert(new);
+            *known = std::cmp::max_by_key(*known, new, rank);
         }
     }
 
@@ -142,7 +147,7 @@ impl Items {
                 sent.tries += 1;
                 sent.asked.clear();
             }
-            let is_lacking = |it: &&Address| sent.answers.get(it) != Some(&Answer::Kept);
+            let is_lacking = |it: &&Address| !sent.is_kept_by(it, members);
             let new = Vec::from_iter(members.known.difference(&sent.asked).filter(is_lacking));
             let head = Envelope::Leave.encode();
             for mirrors in new.chunks(MIRRORS_IN_A_DATAGRAM) {
@@ -163,18 +168,23 @@ impl Items {
 }
 
 impl Sent {
+    /// A handover passes on only what a majority of one set has kept.
+    fn is_kept_by(&self, mirror: &Address, members: &Members) -> bool {
+        self.answers.get(mirror) == Some(&(members.set, Answer::Kept))
+    }
+
     fn result(&self, members: &Members) -> Option<Result<(), NotLeft>> {
-        if members.have_majority(|mirror| self.answers.get(mirror) == Some(&Answer::Kept)) {
+        if members.have_majority(|mirror| self.is_kept_by(mirror, members)) {
             return Some(Ok(()));
         }
         if members.sets.is_empty() && !self.answers.is_empty() && self.tries >= TRIES {
             return Some(Err(NotLeft::NoPolicy));
         }
-        let refusal = |mirror: &Address| match self.answers.get(mirror)? {
+        let refusal = |mirror: &Address| match self.answers.get(mirror)?.1 {
             Answer::NotListed => Some(NotLeft::NotListed),
             Answer::OtherEpoch => Some(NotLeft::OtherEpoch),
             Answer::OtherGrant => Some(NotLeft::OtherGrant),
-            Answer::Full(limit) => Some(NotLeft::Full(*limit)),
+            Answer::Full(limit) => Some(NotLeft::Full(limit)),
             Answer::Kept | Answer::Elsewhere => None,
         };
         let why = members.sets.iter().flatten().find_map(refusal)?;
