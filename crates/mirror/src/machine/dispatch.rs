@@ -53,7 +53,6 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
-                self.review_reliance(now)?;
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;
@@ -132,13 +131,14 @@ impl<D: Disk> Mirror<D> {
         }
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
-        let state = MirrorState { is_nearly_full, wall_ms, left: self.left.mark(caller), ..state };
+        let (left, held_bytes) = (self.left.mark(caller), self.held_bytes(caller));
+        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {
-            worker.heard_ms = self.store.index.uptime_ms;
+            (worker.heard_ms, worker.called_at) = (self.store.index.uptime_ms, Some(now.tick));
         }
         let session = self.sessions.get_mut(&id).expect("just used");
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);
