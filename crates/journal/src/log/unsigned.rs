@@ -3,7 +3,7 @@
 
 use sealrun_protocol::{
     Hash,
-    mirror::{Digest, Entry, UnsignedEntries},
+    mirror::{Digest, Entry},
 };
 
 #[derive(Default)]
@@ -17,7 +17,7 @@ pub(super) struct Unsigned {
 impl Unsigned {
     pub fn note(&mut self, entry: &Entry) {
         if !entry.has_signature() {
-            self.digests.push(UnsignedEntries::digest(entry));
+            self.digests.push(entry.digest());
             (self.last_seq, self.known) = (entry.seq, None);
         }
     }
@@ -27,9 +27,7 @@ impl Unsigned {
         if self.known.is_none_or(|(from, _)| from != first_seq) {
             let count = (self.last_seq + 1).saturating_sub(first_seq) as usize;
             self.digests = self.digests.split_off(self.digests.len().saturating_sub(count));
-            let mut all = UnsignedEntries::default();
-            self.digests.iter().for_each(|digest| all.add(digest));
-            self.known = Some((first_seq, all.hash()));
+            self.known = Some((first_seq, Entry::hash_of_run(&self.digests)));
         }
         self.known?.1
     }

@@ -108,10 +108,8 @@ impl<D: Disk> Mirror<D> {
         };
         Ok(match topic {
             &Topic::Extent(may_be_unsigned) => {
-                let first_seq = match may_be_unsigned {
-                    true => self.store.worker(&worker).map(|log| log.first_seq()),
-                    false => self.first_signed(worker)?,
-                };
+                let oldest = self.store.worker(&worker).map(|log| log.first_seq());
+                let first_seq = self.first_vouched(worker)?.or(oldest.filter(|_| may_be_unsigned));
                 let Some(first_seq) = first_seq else { return Ok(Reply::Refused.into()) };
                 let policy =
                     self.held_policy(worker)?.map(|(_, signed)| signed).unwrap_or_default();
@@ -140,13 +138,16 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// The entry from which another mirror can copy the log. Once one is signed, so are all after it.
-    pub(super) fn first_signed(&mut self, worker: Address) -> Result<Option<u64>, Error> {
+    /// A policy that names its first entry also vouches for those that are not.
+    pub(super) fn first_vouched(&mut self, worker: Address) -> Result<Option<u64>, Error> {
         let first = self.store.worker(&worker).map_or(0, |log| log.first_seq());
         if self.store.is_signed(&worker, first)? {
             return Ok(Some(first));
         }
-        let needed = self.held_policy(worker)?.and_then(|(it, _)| it.first_seq).unwrap_or(0);
-        Ok(self.store.is_signed(&worker, needed)?.then_some(needed))
+        Ok(self
+            .held_policy(worker)?
+            .and_then(|(it, _)| it.first_seq)
+            .filter(|&needed| needed >= first))
     }
 
     /// `None` if this mirror will not make the fill.

@@ -127,7 +127,7 @@ impl<D: Disk> Mirror<D> {
             // Forgotten mirrors must not pass on a history that their worker has replaced.
             Ask::Status(_) if !self.trust.is_good() => Reply::Refused.into(),
             Ask::Status(_) => Tell::Status(Status {
-                can_be_copied: self.first_signed(worker)?.is_some(),
+                can_be_copied: self.first_vouched(worker)?.is_some(),
                 is_superseded: self.held_policy(worker)?.is_some_and(|(it, _)| it.set > about),
                 ..self.status(worker, now)
             }),

@@ -51,25 +51,6 @@ pub struct Release {
     pub tombstone: Tombstone,
 }
 
-/// Hashes a run of entries that have no signatures, for [`crate::policy::Policy::unsigned`].
-#[derive(Clone, Default)]
-pub struct UnsignedEntries(Box<blake3::Hasher>);
-
-impl UnsignedEntries {
-    pub fn digest(entry: &Entry) -> Digest {
-        *Hash::of(entry.bytes).0.first_chunk().expect("a hash is longer")
-    }
-
-    pub fn add(&mut self, digest: &Digest) {
-        self.0.update(digest);
-    }
-
-    /// `None` if there were none.
-    pub fn hash(&self) -> Option<Hash> {
-        (self.0.count() > 0).then(|| Hash(self.0.finalize().into()))
-    }
-}
-
 impl<'a> Entry<'a> {
     pub const HEADER_BYTES: usize = 53;
     const PLAIN: u8 = 1;
@@ -213,6 +194,16 @@ impl<'a> Entry<'a> {
         }
         let trailer = &self.bytes[self.bytes.len() - OVERHEAD_BYTES..];
         Hash::labelled("sealrun/1/entry", &[&self.bytes[..Self::HEADER_BYTES], trailer])
+    }
+
+    /// Of all its bytes.
+    pub fn digest(&self) -> Digest {
+        *Hash::of(self.bytes).0.first_chunk().expect("a hash is longer")
+    }
+
+    /// Makes [`crate::policy::Policy::unsigned`] of those entries' digests.
+    pub fn hash_of_run(digests: &[Digest]) -> Option<Hash> {
+        (!digests.is_empty()).then(|| Hash::of(digests.as_flattened()))
     }
 
     pub fn position(&self) -> Position {

@@ -3,6 +3,7 @@
 //! Entries that follow on are stored as they come. Others would cut this mirror's log, so the source's
 //! is first read, without storing it, as far as an entry that shows it to be the better one.
 
+use super::unsigned::Unsigned;
 use crate::{
     Error,
     handover::{Extent, Topic},
@@ -19,6 +20,9 @@ use sealrun_storage::Disk;
 pub struct Entries {
     worker: KeyProof,
     may_be_unsigned: bool,
+    unsigned: Option<Unsigned>,
+    /// All else waits until those have been checked.
+    is_checking: bool,
     /// The source's.
     first_seq: u64,
     next_seq: u64,
@@ -50,7 +54,8 @@ impl Entries {
         &Extent { first_seq, last, ref policy }: &Extent,
         store: &Store<D>,
     ) -> Option<Self> {
-        let needed = Policy::verify(policy, worker.address()).and_then(|it| it.first_seq);
+        let policy = Policy::verify(policy, worker.address());
+        let needed = policy.as_ref().and_then(|it| it.first_seq);
         if needed.map_or(!may_be_unsigned, |needed| needed < first_seq) {
             return None;
         }
@@ -59,10 +64,21 @@ impl Entries {
             own if (first_seq..=last.seq).contains(&(own + 1)) => (own + 1, Mode::Extending),
             _ => (first_seq, Mode::Scouting(Scout::default())),
         };
-        Some(Self { worker: *worker, may_be_unsigned, first_seq, next_seq, mode })
+        Some(Self {
+            worker: *worker,
+            may_be_unsigned: needed.is_none(),
+            unsigned: policy.as_ref().and_then(Unsigned::of),
+            is_checking: false,
+            first_seq,
+            next_seq,
+            mode,
+        })
     }
 
     pub fn topic<D: Disk>(&self, store: &Store<D>) -> Topic {
+        if let Some(unsigned) = self.unsigned.as_ref().filter(|_| self.is_checking) {
+            return Topic::Entries(unsigned.next_seq(), 0);
+        }
         let held_from = match (self.mode, store.worker(&self.worker.address())) {
             (Mode::Extending | Mode::Replacing(_, Placement::Next), Some(log)) => log.first_seq(),
             _ => self.first_seq,
@@ -72,10 +88,36 @@ impl Entries {
 
     /// Returns `false` if nothing more is to be had from this source.
     pub fn take<D: Disk>(&mut self, mut data: &[u8], store: &mut Store<D>) -> Result<bool, Error> {
+        if let Some(unsigned) = self.unsigned.as_mut().filter(|_| self.is_checking) {
+            let mut is_honest = false;
+            while let Some((parcel, rest)) = Parcel::parse(data).filter(|_| self.is_checking) {
+                (is_honest, data) = (unsigned.check(&parcel.entry), rest);
+                self.is_checking = is_honest && !unsigned.is_checked;
+            }
+            return Ok(is_honest);
+        }
         let worker = self.worker.address();
+        let mut signed = 0;
         loop {
-            let parsed = Parcel::parse(data).filter(|(parcel, _)| self.is_sound(parcel));
-            let Some((parcel @ Parcel { entry, .. }, rest)) = parsed else { return Ok(false) };
+            let Some((parcel @ Parcel { entry, .. }, rest)) = Parcel::parse(data) else {
+                return Ok(false);
+            };
+            if signed == 0 && entry.has_signature() {
+                signed = Parcel::count_signed(data, &self.worker);
+            }
+            let is_genuine = match &self.unsigned {
+                _ if entry.has_signature() => signed > 0,
+                Some(unsigned) if !unsigned.is_checked => {
+                    self.is_checking = true;
+                    return Ok(true);
+                }
+                Some(unsigned) => unsigned.includes(&entry),
+                None => self.may_be_unsigned,
+            };
+            if !is_genuine || !self.is_sound(&parcel) {
+                return Ok(false);
+            }
+            signed = signed.saturating_sub(1);
             let own = end_of(store, worker);
             let placement = match self.mode {
                 Mode::Scouting(scout) => match self.scout(scout, entry, store)? {
@@ -110,7 +152,6 @@ impl Entries {
         };
         entry.seq == self.next_seq.max(1)
             && entry.releases().count() <= Parcel::MAX_RELEASES
-            && (entry.is_signed_by(&self.worker) || self.may_be_unsigned && !entry.has_signature())
             && parts.iter().zip(entry.digests()).all(matches)
     }
 

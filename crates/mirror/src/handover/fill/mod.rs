@@ -2,6 +2,7 @@
 
 mod entries;
 mod steps;
+mod unsigned;
 
 use super::{Ask, Message, RETRY, TRIES, Tell};
 use crate::{Error, LeftQuota, left::Left, store::Store};

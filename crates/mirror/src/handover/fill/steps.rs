@@ -32,7 +32,7 @@ pub struct Steps {
 
 enum Step {
     Extent,
-    Entries(Entries),
+    Entries(Box<Entries>),
     /// Entries that lack their results, and where to look for more.
     Results(Vec<u64>, Option<u64>),
     ItemIds(Option<Hash>),
@@ -105,7 +105,9 @@ impl Steps {
                 let entries =
                     Entries::new(&self.worker, self.goal.is_workers, &extent, shelves.store);
                 match entries.filter(|_| self.is_enough(extent.last)) {
-                    Some(entries) => (self.step, self.has_copied) = (Step::Entries(entries), true),
+                    Some(entries) => {
+                        (self.step, self.has_copied) = (Step::Entries(entries.into()), true)
+                    }
                     None => self.source += 1,
                 }
             }
