@@ -43,6 +43,6 @@ impl Trust {
     }
 
     pub fn may_serve_deposits_of(&self, worker: Address) -> bool {
-        self.standing == Standing::Good || self.writers.contains(&worker)
+        self.is_good() || self.writers.contains(&worker)
     }
 }

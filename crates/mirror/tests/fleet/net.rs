@@ -101,7 +101,7 @@ impl Net {
             has_vote: true,
         };
         let (head, none) = (Envelope::Registers(page).encode(), Vec::<u64>::new());
-        let data = codec::encode(&(values, &none, (&none, false))).into();
+        let data = codec::encode(&(values, none)).into();
         self.deliver(mirror, Delivery { from: Route::Back { node: 0, connection: 0 }, head, data });
     }
 

@@ -2,6 +2,7 @@ mod blobs;
 mod calls;
 mod copies;
 mod crashes;
+mod handovers;
 mod host;
 mod policy;
 mod rig;
