@@ -147,6 +147,7 @@ pub struct SignedPolicy {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "its envelope boxes it")]
 pub enum Message {
     #[n(0)]
     Question(#[n(0)] Question),

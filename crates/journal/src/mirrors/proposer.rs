@@ -24,6 +24,8 @@ pub(crate) struct Proposer {
     /// The last set that it has begun to seal.
     sealing: Option<SetId>,
     pub sealing_since: Duration,
+    /// A restored voter may have forgotten it.
+    last_ballot: Option<Ballot>,
     /// Each of its offers outranks the earlier ones, so that no liar can revive those.
     last_offer: SetId,
     /// The voters that have spoilt or held up a round of that set. It does without them if it can.
@@ -112,8 +114,8 @@ impl Proposer {
         let old = plan.chain.newest().id;
         let tenures = plan.voters.iter().filter_map(|&voter| peers.state(voter)?.tenure);
         let promised = tenures.filter_map(|tenure| tenure.sealed.filter(|_| tenure.set == old));
-        let ballot =
-            Ballot::above(promised.filter(|it| it.round < MAX_ROUND).max(), peers.rng.u64());
+        let highest = promised.filter(|it| it.round < MAX_ROUND).max().max(self.last_ballot);
+        let ballot = *self.last_ballot.insert(Ballot::above(highest, peers.rng.u64()));
         self.begun_at = peers.clock.now();
         if self.sealing.replace(old) != Some(old) {
             self.sealing_since = self.begun_at;
