@@ -26,7 +26,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "The data of {{ $value }} workers is short of copies. Replace no disk. `sealrun relay status` names those that must run."
+          summary: "The data of {{ $value }} workers is short of copies. Replace no disk. `sealrun relay status` says why it is not yet mended."
       - alert: SealrunMirrorHasNoVote
         expr: sealrun_mirror_has_vote == 0
         for: 5m
@@ -110,7 +110,7 @@ groups:
         for: 1d
         labels: { severity: warning }
         annotations:
-          summary: "Workers of {{ $labels.institute }} have been short of copies for a day. Ask it to run those that `sealrun relay status` names."
+          summary: "Workers of {{ $labels.institute }} have been short of copies for a day. If every node is up and has room, ask it to run those that `sealrun relay status` names."
       - alert: SealrunInstituteNearWorkerQuota
         expr: max by (institute) (sealrun_institute_workers / sealrun_institute_workers_limit) > 0.9
         labels: { severity: warning }

@@ -58,13 +58,13 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "The data of 7 workers is short of copies. Replace no disk. `sealrun relay status` names those that must run."
+              summary: "The data of 7 workers is short of copies. Replace no disk. `sealrun relay status` says why it is not yet mended."
       - eval_time: 24h30m
         alertname: SealrunInstituteShortOfCopies
         exp_alerts:
           - exp_labels: { severity: warning, institute: bad }
             exp_annotations:
-              summary: "Workers of bad have been short of copies for a day. Ask it to run those that `sealrun relay status` names."
+              summary: "Workers of bad have been short of copies for a day. If every node is up and has room, ask it to run those that `sealrun relay status` names."
 
   - name: certificates that have 15 days left, then 13 and then 1, unless renewed
     interval: 1m

@@ -11,8 +11,8 @@ ran.
 gone, or if a worker needs all of them. Copying the items was rejected: a worker that finds most of its mirrors gone
 begins a new epoch, in which no left request runs.
 
-**Cost.** A second replacement, or a sole mirror's, waits until such a worker has run, its requests have expired, or it
-is reclaimed. Other nodes hear of a new item within 10 s. Two disks that fail unplanned can still lose it.
+That made a second replacement wait for the worker. [Handovers](../mirrors-act-alone.md) now carry the items with the
+journal, so the census alone decides, and this list is gone. Two disks that fail together can still lose the job.
 
 **Tests.** `a_left_job_outlasts_disks_that_are_replaced_whenever_a_node_allows_it`, and
 `testing/regressions/connectors/left-job-is-lost-with-disks-replaced-in-turn.py`.

@@ -8,6 +8,7 @@ and a reagent can run twice.
 
 **Cause.** The all-clear covered only the registers and left requests.
 
-**Fix.** The mirrors take [a census](../all-clear.md) of their journals, and the all-clear names the workers that must run.
+**Fix.** The mirrors take [a census](../all-clear.md) of their journals, and withhold the all-clear until they have
+[handed over](../mirrors-act-alone.md) each one that is short.
 
 **Tests.** `testing/regressions/relay/chores-lose-an-absent-workers-data.py`, and the simulator's `story/chores.rs`.

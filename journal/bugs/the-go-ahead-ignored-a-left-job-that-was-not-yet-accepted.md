@@ -8,8 +8,7 @@ gave the go-ahead, the host replaced the disks or retired the only node, and the
 **Cause.** A mirror took its items to [depend on](a-left-job-is-lost-with-disks-replaced-in-turn.md) the worker's present
 members, and on none once it was retired. But no newcomer gets a copy of an item.
 
-**Fix.** Each item is stored with the members of its time, and depends on those too until it is dropped.
-
-**Cost.** About 100 bytes an item. A second disk waits until the worker has decided what was left.
+**Fix.** At first each item was stored with the members of its time, and held their disks until it was dropped. Newcomers now
+[get a copy](../mirrors-act-alone.md), and the all-clear waits for that.
 
 **Tests.** `a_left_job_keeps_its_disks…` in the simulator, and `testing/regressions/operator/go-ahead-for-a-disk-loses-a-left-job.py`.

@@ -96,7 +96,7 @@ pub enum Error {
     Locked(PathBuf),
     #[error(
         "a sync of the mirror's disk has failed, so its store may lack what it shows. Repair or \
-         replace the disk, delete {}, and start it again. Its workers will fill it",
+         replace the disk, delete {}, and start it again. It will be filled anew",
         .0.display()
     )]
     FailedSync(PathBuf),

@@ -145,8 +145,7 @@ fn merge_rules(rules: Vec<([u8; 4], Damage)>) {
 
 /// With no redirects, and no left items that rely on a disk.
 fn page_of(values: Vec<Value>) -> Vec<u8> {
-    let none = Vec::<u64>::new();
-    codec::encode(&(values, &none, (&none, false)))
+    codec::encode(&(values, Vec::<u64>::new()))
 }
 
 fn damaged(mut bytes: Vec<u8>, damage: &Damage) -> Vec<u8> {
