@@ -108,6 +108,7 @@ impl Case {
         let may_begin = !self.chain.is_full() && members().all(|(_, it)| !it.is_superseded);
         let is_possible = (better.is_some() || is_due && (can_copy || !is_uneven))
             && (may_begin || is_sealed)
+            && voters.values().any(|it| !it.may_be_forgotten)
             && set.has_majority(|it| voters.contains_key(&it));
         match is_possible {
             true => Choice::Propose(self.propose(statuses, &voters, better).into()),

@@ -133,6 +133,9 @@ pub struct Status {
     /// The log's policy names a later set than the chain does.
     #[n(8)]
     pub is_superseded: bool,
+    /// The host may have given its node up, and the worker begun another history without it.
+    #[n(9)]
+    pub may_be_forgotten: bool,
 }
 
 /// The part of a log that can be copied.

@@ -168,18 +168,18 @@ impl<D: Disk> Mirror<D> {
         {
             return None;
         }
-        if ballot.is_none() && acceptor.needs_copy(own) {
-            // Others count on this log, so only a sealed set's may change it.
-            (fill.last, fill.term) = Default::default();
-        }
         if log.bytes == 0 {
             terms.institute.iter().for_each(|institute| self.gate.charge(worker, institute));
         }
-        if ballot.is_none() && !set.names(own) && !self.fills.has(worker) {
-            let has_room = !self.space.is_disk_short(&self.store)
+        if ballot.is_none() && acceptor.needs_copy(own) {
+            // Others count on this log, so only a sealed set's may change it.
+            (fill.last, fill.term) = Default::default();
+        } else if ballot.is_none() && !self.fills.has(worker) {
+            // A longer log may be of a history that the worker has given up, and would pass for filled.
+            let is_fit = log.last <= fill.last
+                && self.may_join(worker, now)
                 && optional_bytes.is_none_or(|bytes| self.can_afford(worker, bytes, now));
-            (has_room && self.pool.lists(own) && !self.was_called_lately(worker, now))
-                .then_some(())?;
+            is_fit.then_some(())?;
         }
         Some(Goal {
             set: set.id,
@@ -188,6 +188,13 @@ impl<D: Disk> Mirror<D> {
             results_from: terms.results_from,
             is_workers: false,
         })
+    }
+
+    fn may_join(&self, worker: Address, now: Now) -> bool {
+        self.pool.lists(self.identity.address())
+            && self.trust.is_good()
+            && !self.space.is_disk_short(&self.store)
+            && !self.was_called_lately(worker, now)
     }
 
     /// A move that is only for balance waits for other copies, and stays within the quotas.

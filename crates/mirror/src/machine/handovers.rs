@@ -124,8 +124,6 @@ impl<D: Disk> Mirror<D> {
         Ok(Some(match ask {
             _ if about < Some(chain.newest().id) => Reply::Chain(chain.clone()).into(),
             _ if about > Some(chain.newest().id) => Reply::Refused.into(),
-            // Forgotten mirrors must not pass on a history that their worker has replaced.
-            Ask::Status(_) if !self.trust.is_good() => Reply::Refused.into(),
             Ask::Status(_) => Tell::Status(Status {
                 can_be_copied: self.first_signed(worker)?.is_some(),
                 is_superseded: self.held_policy(worker)?.is_some_and(|(it, _)| it.set > about),
@@ -162,6 +160,7 @@ impl<D: Disk> Mirror<D> {
             silent_for: log.called_at.map(|at| now.tick.saturating_sub(at)),
             running_for: now.tick.saturating_sub(self.opened.0),
             is_reclaimed: log.is_reclaimed(),
+            may_be_forgotten: !self.trust.is_good(),
             is_proposing: self.steward.is_proposing(worker),
             ..Status::default()
         }

@@ -65,8 +65,8 @@ impl<D: Disk> Mirror<D> {
         } else {
             self.blobs.iter().for_each(|blobs| blobs.keep(worker));
             self.steward.handle_news(worker, now.tick + SEAL_PATIENCE);
-            self.survey_by_policy(worker, now)?;
         }
+        self.survey_by_policy(worker, now)?;
         self.review(worker, now).map(drop)
     }
 

@@ -1,7 +1,7 @@
 //! What mirrors do for a log while its worker is off.
 
-use crate::rig::{Rig, append, ballot, small};
-use sealrun_mirror::Reclaim;
+use crate::rig::{Rig, append, small};
+use sealrun_mirror::{Reclaim, Settings, Standing};
 use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope, Hash, Identity, Rng, codec,
@@ -119,10 +119,33 @@ fn a_draining_mirror_drops_its_copy_once_the_new_set_has_it() {
 #[test]
 fn nothing_is_sealed_for_a_newcomer_that_has_no_room() {
     let mut site = Site::new(4).with_a_log();
-    site.rigs[3] = Rig::seeded(sealrun_mirror::Settings { quota_bytes: 100, ..small() }, 77);
+    site.rigs[3] = Rig::seeded(Settings { quota_bytes: 100, ..small() }, 77);
     site.draining = Some(0);
     site.run(120);
     assert_eq!(site.state(0).tenure.map(|it| (it.set, it.sealed)), Some((site.set.id, None)));
+}
+
+#[test]
+fn a_spare_with_a_longer_log_of_another_history_does_not_pass_for_filled() {
+    let mut site = Site::new(4).with_a_log();
+    let (log, foreign) = (site.read(0), site.grow(&Log::default(), 2, 9));
+    site.give(3, &foreign, 1..=9, true);
+    site.draining = Some(0);
+    site.run(120);
+    assert!(site.is_open_member(3) && site.read(3) == log);
+}
+
+#[test]
+fn forgotten_mirrors_hand_nothing_over_among_themselves() {
+    for (forgotten, restored) in [(2, None), (3, REBOOTED)] {
+        let mut site = Site::new(3).with_a_log();
+        site.rigs[..forgotten]
+            .iter_mut()
+            .for_each(|it| it.mirror.set_standing(Standing::Forgotten));
+        site.rigs[0].mirror.set_restore(REBOOTED);
+        site.run(60);
+        assert_eq!(site.state(0).restored, restored);
+    }
 }
 
 #[test]
@@ -252,11 +275,10 @@ impl Site {
 
     fn is_open_member(&mut self, node: usize) -> bool {
         let Reply::Chain(chain) = self.request(node, Request::Ask) else { return false };
-        let MirrorState { tenure, successors, ballot: held, .. } = self.state(node);
+        let MirrorState { tenure, successors, .. } = self.state(node);
         chain.newest().names(address(&self.rigs[node]))
             && tenure.is_some_and(|it| it.sealed.is_none())
             && successors.is_none()
-            && held.term >= ballot(1).term
     }
 
     fn wipe(&mut self, node: usize) {
