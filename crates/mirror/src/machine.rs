@@ -221,7 +221,7 @@ impl<D: Disk> Mirror<D> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])
-            .chain([self.steward.poll_timeout(), self.fills.poll_timeout()])
+            .chain([self.steward.poll_timeout(), self.poll_fill_timeout()])
             .flatten()
             .chain(self.surveyor.poll_timeout())
             .min()

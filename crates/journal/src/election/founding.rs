@@ -8,8 +8,10 @@ use crate::{
 };
 use sealrun_protocol::{Address, handover::SetId, mirror::Position};
 use sealrun_storage::Disk;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+/// How long a new epoch waits for a majority of three mirrors before it makes do with one.
+const FOUNDER_PATIENCE: Duration = Duration::from_secs(5);
 /// More than any set of members has.
 const MAX_SUCCESSORS: usize = 16;
 pub(crate) const SILENT_MIRROR_ADVICE: &str = "Bring them back. Only if one is gone for good, have the relay's host run \
@@ -113,7 +115,14 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
     }
     let listed = mirrors.directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
     let listed = Vec::from_iter(listed.filter(|mirror| !mirrors.dead.contains(&mirror.address)));
-    let answering = listed.iter().filter(|it| mirrors.peers.is_answering(it.address)).count();
+    // One that has just answered may only be slow to sync its vote.
+    let is_near = |address| {
+        let peer = mirrors.peers.get(address).filter(|peer| peer.state.is_some());
+        peer.is_some_and(|it| {
+            !it.is_silent() || !mirrors.peers.clock.reached(it.heard_at + FOUNDER_PATIENCE)
+        })
+    };
+    let answering = listed.iter().filter(|it| is_near(it.address)).count();
     let size = if listed.len() >= REPLICATION_FACTOR && answering > REPLICATION_FACTOR / 2 {
         REPLICATION_FACTOR
     } else {

@@ -21,6 +21,8 @@ use std::{
 
 /// The wait before a request that was answered, but had no effect, is put again.
 const FIRST_BACKOFF: Duration = Duration::from_millis(500);
+/// Commits wait while a new member says that it is still copying.
+const HANDOVER_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_REQUEST_COPIES: usize = 8;
 
 pub(crate) struct Peers {
@@ -223,7 +225,9 @@ impl Peers {
             Some(Request { message: last, answered_at: Some(at), answers, .. })
                 if *last == message =>
             {
-                self.clock.reached(*at + backoff(FIRST_BACKOFF, answers - 1, self.heartbeat))
+                let is_handover = matches!(message, ToMirror::Handover(_));
+                let first = if is_handover { HANDOVER_BACKOFF } else { FIRST_BACKOFF };
+                self.clock.reached(*at + backoff(first, answers - 1, self.heartbeat))
             }
             _ => true,
         };

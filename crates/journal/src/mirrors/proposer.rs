@@ -28,7 +28,7 @@ pub(crate) struct Proposer {
     last_ballot: Option<Ballot>,
     /// Each of its offers outranks the earlier ones, so that no liar can revive those.
     last_offer: SetId,
-    /// The voters that have spoilt or held up a round of that set. It does without them if it can.
+    /// The voters that have spoilt or held up a round, and helped in none since. It does without them if it can.
     balkers: BTreeSet<Address>,
     failures: u32,
     retry_at: Duration,
@@ -91,8 +91,9 @@ impl Proposer {
         // The others hold the log already, and can catch up later.
         round.offer();
         if let Progress::Decided(handover) = round.progress() {
+            let voters = round.plan().voters.clone();
             (self.round, self.failures) = (None, 0);
-            self.balkers.clear();
+            self.balkers.retain(|&it| handover.set.names(it) && !voters.contains(&it));
             return Some(handover.set);
         }
         for (address, request) in round.requests() {

@@ -1,5 +1,6 @@
 mod disk;
 mod failed_rules;
+mod handovers;
 mod liars;
 mod measure;
 mod members;

@@ -155,7 +155,7 @@ fn an_old_disk_finds_the_log_after_every_member_has_left() {
 
 #[test]
 fn a_crash_at_any_moment_of_a_change_keeps_the_epoch() {
-    for millis in 0..14 {
+    for millis in 0..24 {
         let mut world = World::running(1);
         let epoch = world.journal(0).epoch();
         (0..2).for_each(|_| _ = world.add_node());
@@ -417,4 +417,16 @@ fn a_leaving_member_is_named_as_a_source_at_every_step_of_a_change() {
         let journal = world.journal(0);
         assert_eq!(journal.mirrors().chain(journal.former_mirrors()).count(), 3);
     }
+}
+
+#[test]
+fn two_slow_votes_do_not_leave_a_new_worker_with_one_mirror() {
+    let mut world = World::new(1, 3);
+    world.start(0);
+    world.run_until("the bid", |world| world.journal(0).status().term > 0);
+    world.confine(0, &[0]);
+    world.run_for(300 * MS);
+    world.cuts.clear();
+    world.run_until("leading", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!(world.members(0), [0, 1, 2]);
 }

@@ -10,6 +10,7 @@ use sealrun_protocol::{
     handover::{Reply, Request},
 };
 use sealrun_storage::Disk;
+use std::time::Duration;
 
 /// In one answer. Each entry costs its taker a signature's check, in front of its commits.
 const MAX_ENTRIES: u64 = 32;
@@ -19,6 +20,11 @@ const MAX_ITEM_IDS: usize = 4096;
 pub(super) type Waiter = Option<(Address, Message)>;
 
 impl<D: Disk> Mirror<D> {
+    /// The part of [`Self::poll_timeout`] that fills need.
+    pub fn poll_fill_timeout(&self) -> Option<Duration> {
+        self.fills.poll_timeout()
+    }
+
     /// The request's chain must have been learnt.
     pub(super) fn fill_for_worker(
         &mut self,

@@ -232,8 +232,9 @@ impl<D: Disk> Worker<D> {
 
     /// Call it before compaction, whose carries would keep deposits waiting until it is over.
     pub(super) fn deposit_ahead_of_carries(&mut self) -> Result {
+        // It may also drop a job that has just been deleted, and forget the deposit.
+        self.withdraw_wrong_deposits()?;
         if self.compaction_can_go_on() {
-            self.withdraw_wrong_deposits()?;
             self.make_deposits()?;
         }
         Ok(())

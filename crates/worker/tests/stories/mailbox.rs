@@ -202,3 +202,16 @@ fn a_greeting_costs_no_entry_and_a_late_key_gets_what_waited_for_it() {
     bench.restart();
     assert_eq!(bench.job_by(OWNER, key("K")), Some(job));
 }
+
+#[test]
+fn a_deletion_withdraws_the_deposit_of_a_job_that_expires_in_the_same_step() {
+    let mut bench = Bench::new();
+    let job = bench.run_keyed(OWNER, "sequence", "K");
+    bench.pass(7 * DAY - HOUR);
+    assert!(bench.is_deposited(job));
+    bench.now.tick += 4 * HOUR;
+    bench.now.wall_ms += 4 * HOUR.as_millis() as u64;
+    bench.ask(OWNER, ClientMessage::Delete(job));
+    assert_eq!(bench.worker.status().jobs, 0);
+    assert!(!bench.is_deposited(job));
+}

@@ -16,6 +16,8 @@ pub(super) enum Event {
     ToCopy(usize, LinkEvent),
     ToNode(Address, Delivery),
     CopySynced(usize, u64),
+    /// Mirrors get their timers only while they copy a log from each other.
+    NodeTimeout(usize),
 }
 
 impl World {
@@ -69,7 +71,7 @@ impl World {
 
     /// Has a node handle one delivery, and returns its replies.
     pub fn serve(&mut self, node: usize, delivery: Delivery) -> Vec<Datagram> {
-        let now = Now { wall_ms: (self.now + self.nodes_ahead).as_millis() as u64, ..self.time() };
+        let now = self.nodes_time();
         let node = &mut self.nodes[node];
         if let Some((responder, lie)) = &mut node.liar {
             let Ok(Envelope::Call(call, opening)) = Envelope::decode(&delivery.head) else {
@@ -86,6 +88,14 @@ impl World {
             return vec![Datagram { to: vec![(delivery.from, head)], data: data.into() }];
         }
         node.mirror.handle_link(&LinkEvent::Delivery(delivery), now).unwrap();
+        Self::drain_node(node, now)
+    }
+
+    fn nodes_time(&self) -> Now {
+        Now { wall_ms: (self.now + self.nodes_ahead).as_millis() as u64, ..self.time() }
+    }
+
+    fn drain_node(node: &mut Node, now: Now) -> Vec<Datagram> {
         node.mirror.flush(now).unwrap();
         while node.disk.finish_syncs() {
             node.mirror.handle_synced(now).unwrap();
@@ -97,12 +107,20 @@ impl World {
 
     /// Makes one call as the worker, past its journal, and returns the reply and its data.
     pub fn call(&mut self, node: usize, message: ToMirror) -> (MirrorReply, Vec<u8>) {
+        self.call_with(node, message, Vec::new())
+    }
+
+    pub fn call_with(
+        &mut self,
+        node: usize,
+        message: ToMirror,
+        data: Vec<u8>,
+    ) -> (MirrorReply, Vec<u8>) {
         let keys = self.nodes[node].mirror.identity().public();
         let mut session = Initiator::new(&self.identity, keys, &mut self.rng).unwrap();
-        let head = session.seal(&MirrorCall(1, message), DataDigest::NONE, &mut self.rng);
+        let head = session.seal(&MirrorCall(1, message), DataDigest::of(&data), &mut self.rng);
         let from = Route::Back { node: 0, connection: u64::MAX };
-        let datagram =
-            self.serve(node, Delivery { from, head, data: Default::default() }).remove(0);
+        let datagram = self.serve(node, Delivery { from, head, data: data.into() }).remove(0);
         let Ok(Envelope::Reply(sealed)) = Envelope::decode(&datagram.to[0].1) else {
             panic!("no reply")
         };
@@ -120,19 +138,44 @@ impl World {
                 }
             }
             Event::ToNode(address, delivery) => {
-                let Route::Back { connection, .. } = delivery.from else { unreachable!() };
-                let copy = connection as usize;
-                let node = (0..self.nodes.len()).find(|&node| self.address(node) == address);
-                let Some(node) =
-                    node.filter(|&n| self.nodes[n].up && !self.cuts.contains(&(copy, n)))
-                else {
-                    return;
+                let is_cut = |node| match delivery.from {
+                    Route::Back { connection, .. } => {
+                        self.cuts.contains(&(connection as usize, node))
+                    }
+                    _ => false,
                 };
-                for Datagram { to, data } in self.serve(node, delivery) {
-                    let reply =
-                        Delivery { from: Route::control(address), head: to[0].1.clone(), data };
-                    self.transmit(Event::ToCopy(copy, LinkEvent::Delivery(reply)));
+                let node = (0..self.nodes.len()).find(|&node| self.address(node) == address);
+                if let Some(node) = node.filter(|&node| self.nodes[node].up && !is_cut(node)) {
+                    let sent = self.serve(node, delivery);
+                    self.route(node, sent);
                 }
+            }
+            Event::NodeTimeout(node) => {
+                let now = self.nodes_time();
+                self.nodes[node].mirror.handle_timeout(now).unwrap();
+                let sent = Self::drain_node(&mut self.nodes[node], now);
+                self.route(node, sent);
+            }
+        }
+    }
+
+    fn route(&mut self, node: usize, sent: Vec<Datagram>) {
+        let Node { up: true, mirror, .. } = &self.nodes[node] else { return };
+        if let Some(at) = mirror.poll_fill_timeout() {
+            self.events.retain(|_, event| !matches!(event, Event::NodeTimeout(it) if *it == node));
+            self.schedule(at.saturating_sub(self.now), Event::NodeTimeout(node));
+        }
+        let from = Route::control(self.address(node));
+        for Datagram { to, data } in sent {
+            for (route, head) in to {
+                let delivery = Delivery { from, head, data: data.clone() };
+                self.transmit(match route {
+                    Route::Back { connection, .. } => {
+                        Event::ToCopy(connection as usize, LinkEvent::Delivery(delivery))
+                    }
+                    Route::Service { address, .. } => Event::ToNode(address, delivery),
+                    Route::Part { .. } => unreachable!(),
+                });
             }
         }
     }
