@@ -59,6 +59,8 @@ struct Node {
     space: Option<Space>,
     /// The fill at which this worker's log leaves.
     full_at: f64,
+    /// Where every disk is fuller than [`ROOMY`], the emptiest are still as good as each other.
+    roomy_below: f64,
     up: bool,
     draining: bool,
 }
@@ -270,7 +272,7 @@ impl Node {
     }
 
     fn is_roomy(&self, added: u64) -> bool {
-        self.fill(added) < ROOMY
+        self.fill(added) < self.roomy_below
     }
 }
 

@@ -4,7 +4,7 @@
 //! puts each among the first three about in proportion to its size. A race of exponential times does
 //! the same for the first node in a zone. Equal nodes in zones of their own are ordered by hash alone.
 
-use super::{FULL, Node, REPLICATION_FACTOR};
+use super::{FULL, Node, RELIEF, REPLICATION_FACTOR, ROOMY};
 use crate::{Address, Hash, route::MirrorInfo};
 
 /// A zone can be in a set only once, however large it is.
@@ -28,10 +28,14 @@ pub(super) fn ranked(worker: Address, list: &[MirrorInfo]) -> Vec<Node> {
             zone: list.iter().position(shares_zone).unwrap_or(index),
             space: info.space,
             full_at: FULL[0] + patience * (FULL[1] - FULL[0]),
+            roomy_below: ROOMY,
             up: info.up,
             draining: info.draining,
         });
     }
+    let fills = nodes.iter().filter(|it| it.space.is_some() && !it.draining).map(|it| it.fill(0));
+    let roomy_below = ROOMY.max(fills.reduce(f64::min).unwrap_or(0.0) + RELIEF / 2.0);
+    nodes.iter_mut().for_each(|node| node.roomy_below = roomy_below);
     let mut ranked = Vec::from_iter(ranks(&nodes, &draws).into_iter().zip(nodes));
     ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
     ranked.into_iter().map(|(_, node)| node).collect()

@@ -18,7 +18,7 @@ use sealrun_storage::folder::Folder;
 
 use crate::Job;
 use choice::{Overlap, Rows};
-use runs::{IMPORTED, Ran, Run, Runs};
+use runs::{File, IMPORTED, Ran, Run, Runs};
 use upgrade::Traces;
 
 /// How many earlier runs an error lists.
@@ -50,20 +50,29 @@ pub struct Series {
     /// How many of those rows have been run before.
     pub kept: usize,
     /// The runs by `--again` whose end will be this one's.
-    open: Option<(Runs, Vec<u64>, Traces)>,
+    open: Option<(Runs, Vec<File>)>,
 }
 
 impl Series {
-    /// Whether the home has no record of runs, so that [`Series::import`] must come first.
-    pub fn lacks_runs(home: &dyn Folder) -> Result<bool> {
-        Runs::of(home).is_empty()
+    /// Whether [`Series::import`] must come first. `requests` is the home's
+    /// [`sealrun_client::Client::digest_of_earlier_releases`].
+    pub fn lacks_runs(home: &dyn Folder, requests: Hash) -> Result<bool> {
+        Ok(!Runs::of(home).has_imported(requests)?)
     }
 
-    /// Makes that record from the home's requests, which every release has kept.
-    pub fn import(home: &dyn Folder, past: Vec<Vec<PastRow>>) -> Result<()> {
-        let (store, runs) = (Runs::of(home), upgrade::runs(past));
+    /// Works out the runs that have no record from the home's requests, which every release has kept.
+    pub fn import(home: &dyn Folder, requests: Hash, past: Vec<Vec<PastRow>>) -> Result<()> {
+        let (store, mut runs) = (Runs::of(home), upgrade::runs(past));
         let _lock = store.lock()?;
-        if store.is_empty()? && !runs.is_empty() { store.save(IMPORTED, &runs) } else { Ok(()) }
+        let mut known = HashSet::new();
+        for file in store.files()? {
+            known.extend(store.load(file)?.into_iter().flat_map(|it| it.rows).map(|it| it.intent));
+        }
+        runs.retain(|run| run.rows.iter().any(|ran| !known.contains(&ran.intent)));
+        if !runs.is_empty() {
+            store.save(IMPORTED, &runs)?;
+        }
+        store.note_import(requests)
     }
 
     /// The run is on disk before any of its jobs can be.
@@ -73,23 +82,39 @@ impl Series {
         }
         let (store, rows) = (Runs::of(home), Rows::of(attempt));
         let _lock = store.lock()?;
-        let (numbers, mut earlier) = (store.numbers()?, Vec::new());
-        for &number in &numbers {
-            earlier
-                .extend(store.load(number)?.into_iter().filter_map(|it| rows.overlap(number, it)));
+        let (files, mut earlier, mut has_lookalike) = (store.files()?, Vec::new(), false);
+        for &file in &files {
+            for run in store.load(file)? {
+                has_lookalike |= rows.has_lookalike(&run);
+                earlier.extend(rows.overlap(file, run));
+            }
         }
+        // Two machines can give the same number.
+        earlier.sort_by_key(|it| (it.file.number, it.run.wall_ms));
         let traces = Traces::of(home, attempt.jobs)?;
         let is_unfinished =
             |it: &&Overlap| it.run.is_open && (rows.is_nested(it) || it.run.path == attempt.path);
-        let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.number));
-        let is_again = attempt.rerun == Rerun::Again;
+        let mut open = Vec::from_iter(earlier.iter().filter(is_unfinished).map(|it| it.file));
+        let is_inherited = earlier.iter().any(Overlap::is_imported)
+            && !earlier.iter().any(|it| !it.is_imported() && rows.is_within(it));
+        let inherited = is_inherited.then(|| rows.assign(&earlier));
+        let unsent =
+            inherited.as_ref().map_or(Ok(None), |it| traces.unsent(attempt, &earlier, it))?;
+        let is_open = !open.is_empty() || unsent.is_some();
+        let unsent = unsent.filter(|it| !it.rows.is_empty());
+        // With another plate about, the unfinished run may have been that one's.
+        let is_in_doubt = unsent.as_ref().is_some_and(|it| has_lookalike || !it.is_exact);
+        let is_again = attempt.rerun == Rerun::Again && !is_in_doubt;
         ensure!(
-            !is_again || open.is_empty() && !traces.is_open(),
+            !(is_again && is_open),
             "this sheet's last run with --again was not seen to end, and its jobs may have started. \
              Resume it without --again; after that, --again makes new jobs"
         );
-        let kept =
-            if is_again { rows.assign([]) } else { kept(attempt, &rows, &earlier, &traces)? };
+        let (kept, dropped) = match unsent.zip(inherited) {
+            Some((unsent, kept)) => without_unsent(attempt, kept, &unsent.rows, is_in_doubt)?,
+            None if is_again => (rows.assign([]), Vec::new()),
+            None => (kept(attempt, &rows, &earlier, &traces)?, Vec::new()),
+        };
         let ran = |(index, work): (usize, &Option<Work>)| {
             let work = work.as_ref()?;
             let ran = kept[index].cloned().unwrap_or_else(|| Ran::new(Hash(rng.bytes()), work));
@@ -100,42 +125,65 @@ impl Series {
 
         // An earlier run that has become this one needs no record of its own.
         let own = HashSet::<_>::from_iter(intents.iter().flatten());
-        let continued = choice::continued(&earlier).map(|it| it.number);
+        let continued = choice::continued(&earlier).map(|it| it.file);
         let merged = Vec::from_iter(earlier.iter().filter(|it| {
-            (continued == Some(it.number) || it.is_whole() && rows.is_within(it))
-                && it.number != IMPORTED
+            (continued == Some(it.file) || it.is_whole() && rows.is_within(it))
+                && !it.is_imported()
                 && it.run.rows.iter().all(|ran| own.contains(&ran.intent))
         }));
         let mut replaced =
             BTreeSet::from_iter(merged.iter().flat_map(|it| &it.run.replaced).copied());
         // Two plates that only share a control are no versions of each other, and each keeps its own.
         let redone = earlier.iter().filter(|it| is_again && rows.is_nested(it));
-        replaced.extend(redone.flat_map(Overlap::intents));
+        replaced.extend(redone.flat_map(Overlap::intents).chain(dropped));
         let run = Run {
             path: attempt.path.clone(),
             wall_ms: merged.first().map_or(attempt.wall_ms, |it| it.run.wall_ms),
             keys: rows.keys.clone(),
             rows: all.into_iter().flatten().collect(),
             replaced,
-            is_open: is_again || !open.is_empty(),
+            revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
+            is_open: is_again || is_open,
         };
-        if !merged.iter().any(|it| continued == Some(it.number) && it.run == run) {
-            let number = numbers.last().unwrap_or(&IMPORTED) + 1;
-            open.extend(run.is_open.then_some(number));
-            store.save(number, &[run])?;
-            merged.iter().for_each(|it| store.remove(it.number));
+        if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
+            let (number, is_open) =
+                (files.last().map_or(IMPORTED, |it| it.number) + 1, run.is_open);
+            let file = store.save(number, &[run])?;
+            open.extend(is_open.then_some(file));
+            merged.iter().for_each(|it| store.remove(it.file));
         }
-        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open, traces)) })
+        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open)) })
     }
 
     /// Lets `--again` begin another.
     pub fn finish(&self) {
-        if let Some((store, numbers, traces)) = &self.open {
+        if let Some((store, files)) = &self.open {
             // If one stays open, `--again` only asks for one more resume.
-            numbers.iter().for_each(|&number| _ = store.close(number));
-            traces.close();
+            files.iter().for_each(|&file| _ = store.close(file));
         }
     }
+}
+
+/// Takes their older jobs from the rows that an earlier release's `--again` left unsent. Returns those too.
+fn without_unsent<'a>(
+    attempt: &Attempt,
+    mut kept: Vec<Option<&'a Ran>>,
+    unsent: &[usize],
+    is_in_doubt: bool,
+) -> Result<(Vec<Option<&'a Ran>>, Vec<Hash>)> {
+    let unsent = match attempt.rerun {
+        Rerun::Unspecified if is_in_doubt => bail!(
+            "under an earlier release, --again was cut short on this sheet or on one with the same \
+             text, and the home cannot tell which. It gave no new jobs to {} of these rows, from row \
+             {} on. --resume keeps their older jobs; --again runs just those rows a second time",
+            unsent.len(),
+            attempt.jobs[unsent[0]].row
+        ),
+        Rerun::Resume if is_in_doubt => &[],
+        _ => unsent,
+    };
+    let dropped = unsent.iter().filter_map(|&row| Some(kept[row].take()?.intent)).collect();
+    Ok((kept, dropped))
 }
 
 /// The earlier job of each row that has one, unless the user has yet to choose.
@@ -146,7 +194,7 @@ fn kept<'a>(
     traces: &Traces,
 ) -> Result<Vec<Option<&'a Ran>>> {
     let continued = choice::continued(earlier);
-    let own = continued.filter(|run| run.number != IMPORTED);
+    let own = continued.filter(|run| !run.is_imported());
     let kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
     let new =
         attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
@@ -163,7 +211,7 @@ fn kept<'a>(
     // An imported run may be any part of a sheet, so only a sheet that is unchanged goes on.
     let is_sole = || {
         let jobs = HashSet::<_>::from_iter(earlier.iter().flat_map(Overlap::intents));
-        earlier.iter().all(|it| it.number == IMPORTED && it.is_whole())
+        earlier.iter().all(|it| it.is_imported() && it.is_whole())
             && jobs.len() == kept.iter().flatten().count()
     };
     let is_unchanged = traces.has_run && new.is_empty();
