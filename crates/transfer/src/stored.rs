@@ -89,6 +89,13 @@ pub fn is_partial(file: &Listed) -> bool {
     file.name.ends_with(".part")
 }
 
+/// Tells most files that are still being filled from finished ones, without a scan.
+pub fn has_last_piece(folder: &dyn Folder, id: BlobId, file: &Listed) -> bool {
+    let count = PieceFile::count(file.len);
+    let read = |it| PieceFile::new(it, id).read(count.saturating_sub(1)..count, Access::Cached);
+    folder.open(&file.name).and_then(read).is_ok_and(|pieces| !pieces.is_empty())
+}
+
 /// Whether a client supplied the blob.
 pub fn is_upload(folder: &dyn Folder, id: BlobId) -> bool {
     folder.open(&format!("{id}.upload")).is_ok()

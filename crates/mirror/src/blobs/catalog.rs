@@ -129,6 +129,10 @@ impl Catalog {
                         *lock(&entry.held.pieces) = pieces(0..PieceFile::count(file.len));
                     }
                 });
+                // A power cut may have undone its new name, and a survey passes over what is not whole.
+                if stored::is_partial(&file) && stored::has_last_piece(&*folder, blob, &file) {
+                    catalog.scan(worker, blob, PieceFile::count(file.len));
+                }
             }
             // A crash left these without their blobs.
             readers.iter().for_each(|(&blob, stray)| readers::remove(&*folder, blob, stray));
@@ -309,6 +313,13 @@ impl Catalog {
 
     pub fn folder_of(&self, worker: Address) -> Arc<dyn Folder> {
         self.folder.child(&worker.to_string())
+    }
+
+    /// A file that cannot be read is left for the scrub.
+    fn scan(&mut self, worker: Address, blob: BlobId, count: u32) {
+        if let Some(Ok(held)) = self.get(worker, blob).map(|it| it.stored.write(count, &[])) {
+            self.written(worker, blob, &held);
+        }
     }
 
     fn insert(&mut self, (worker, blob): Key) {
