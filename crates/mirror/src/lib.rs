@@ -29,6 +29,12 @@ pub use machine::{
 };
 pub use standing::Standing;
 
+/// What mirrors say to each other in a handover, so that the simulator can delay and forge it.
+pub mod wire {
+    pub use crate::handover::{Ask, Body, Message, Tell, Topic};
+    pub use crate::survey::Message as Signed;
+}
+
 use std::{io, path::PathBuf, time::Duration};
 
 const MIB: u64 = 1 << 20;

@@ -20,6 +20,10 @@ use std::time::Duration;
 const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 
 impl<D: Disk> Mirror<D> {
+    pub fn acceptor(&self, worker: Address) -> Option<&Acceptor> {
+        self.store.acceptor(&worker)
+    }
+
     pub(super) fn serve_workers_request(
         &mut self,
         worker: Address,
@@ -99,7 +103,7 @@ impl<D: Disk> Mirror<D> {
         Ok(reply)
     }
 
-    pub(super) fn holding(&self, worker: Address) -> Holding {
+    pub fn holding(&self, worker: Address) -> Holding {
         let log = self.store.worker(&worker);
         Holding {
             boot: self.restore.unwrap_or(0),

@@ -16,7 +16,7 @@ use std::time::Duration;
 const WORKER: Who = Who::Copy(0);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The node of a chore must know of it at once. The others may take this long.
-const NEWS_TAKES: Duration = Duration::from_secs(7);
+pub(super) const NEWS_TAKES: Duration = Duration::from_secs(7);
 const HOSTS_PATIENCE: Duration = Duration::from_secs(15);
 
 type Told<T = ()> = Result<T, Violation>;

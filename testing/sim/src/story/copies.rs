@@ -200,14 +200,11 @@ impl Story {
     /// On how many disks the scarcest piece would be after a loss of power everywhere.
     pub(super) fn copies(&self, owed: &Owed, mirrors: &[Address]) -> usize {
         let sites = self.world.copies.iter().flatten().map(|copy| copy.site.durable(owed.blob.id));
-        let count = Shape { len: owed.blob.len }.pieces();
-        let mut found = vec![0; count as usize];
-        for stored in sites.chain(self.on_mirrors(owed, mirrors)) {
-            for (index, sealed) in runs(0..count).flat_map(|run| stored.read(run)) {
-                found[index as usize] += usize::from(bulk::is_genuine(&owed.blob, index, &sealed));
-            }
-        }
-        found.into_iter().min().unwrap_or(0)
+        scarcest(owed, sites.chain(self.on_mirrors(owed, mirrors)))
+    }
+
+    pub(super) fn copies_on_mirrors(&self, owed: &Owed, mirrors: &[Address]) -> usize {
+        scarcest(owed, self.on_mirrors(owed, mirrors))
     }
 
     fn on_mirrors(&self, owed: &Owed, mirrors: &[Address]) -> Vec<Arc<Stored>> {
@@ -215,6 +212,17 @@ impl Story {
             .filter(|&at| mirrors.contains(&self.world.nodes[at].address));
         nodes.map(|node| self.world.durable_on_mirror(node, owed.blob.id)).collect()
     }
+}
+
+fn scarcest(owed: &Owed, copies: impl IntoIterator<Item = Arc<Stored>>) -> usize {
+    let count = Shape { len: owed.blob.len }.pieces();
+    let mut found = vec![0; count as usize];
+    for stored in copies {
+        for (index, sealed) in runs(0..count).flat_map(|run| stored.read(run)) {
+            found[index as usize] += usize::from(bulk::is_genuine(&owed.blob, index, &sealed));
+        }
+    }
+    found.into_iter().min().unwrap_or(0)
 }
 
 fn custody(what: String) -> Violation {

@@ -1,5 +1,6 @@
 //! One run: rounds of a storm, a calm in which all work must finish, and often a leap of days.
 
+mod absence;
 mod access;
 mod calm;
 mod chores;
@@ -88,6 +89,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return identities::tell(dice);
     } else if seed % 40 == 17 {
         return chores::tell(dice);
+    } else if seed % 40 == 25 {
+        return absence::tell(dice);
     }
     let (nodes, hostile) = (dice.pick(&[1, 1, 2, 3, 3, 3, 3, 4]), dice.percent(25));
     let settings = format!("slots = {}\n{TASKS}", dice.pick(&[1, 2, 4]));

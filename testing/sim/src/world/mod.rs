@@ -7,6 +7,7 @@ mod client;
 mod downloads;
 mod files;
 mod fleet;
+mod handovers;
 mod instruments;
 mod left;
 mod liar;
@@ -27,6 +28,7 @@ pub use access::{Served, Taken};
 pub use client::Client;
 pub use files::{Plan, RealFiles};
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
+pub use handovers::{Letter, Stage};
 pub use instruments::Instrument;
 pub use liar::Liar;
 pub use links::Role;
@@ -77,6 +79,7 @@ pub struct World {
     pub dice: Dice,
     pub checker: Checker,
     pub access: access::Access,
+    pub mail: handovers::Mail,
     pub report: Report,
     pub weather: Weather,
     pub worker: Arc<Identity>,
@@ -224,6 +227,7 @@ impl World {
             uploads: Default::default(),
             grant_changes: 0,
             access: Default::default(),
+            mail: Default::default(),
             machines: Default::default(),
             net: Default::default(),
             shims: Default::default(),

@@ -178,8 +178,12 @@ impl Node {
         self.process.iter().any(|it| it.mirror.is_short_of_copies(worker))
     }
 
+    pub fn mirror(&self) -> Option<&Mirror<FakeDisk>> {
+        Some(&self.process.as_ref()?.mirror)
+    }
+
     pub(super) fn mirror_keys(&self) -> Option<PublicKeys> {
-        Some(self.process.as_ref()?.mirror.identity().public().clone())
+        Some(self.mirror()?.identity().public().clone())
     }
 
     pub(super) fn has(&self, wire: WireId) -> bool {
@@ -225,7 +229,6 @@ impl World {
     }
 
     /// `sealrun relay forget`, run on `node`.
-    #[cfg(test)]
     pub fn forget(&mut self, node: usize, gone: usize) {
         let (mirror, wall_ms) = (self.nodes[gone].address, self.clock(Who::Node(node)).wall_ms);
         self.change_rules(node, |rules| rules.forget(url_of(gone), Some(mirror), wall_ms));
@@ -264,7 +267,6 @@ impl World {
     }
 
     /// Takes the node's volume back to a snapshot, while its machine stays up.
-    #[cfg(test)]
     pub fn roll_back_volume(&mut self, node: usize, snapshot: &FakeDisk) {
         self.stop(Who::Node(node), Stop::Kill);
         self.nodes[node].disk.restore(snapshot);
@@ -373,7 +375,10 @@ impl World {
         {
             return;
         }
-        if self.nodes[node].deaf_until > self.now || self.serve_old_claims(node, &event) {
+        if self.nodes[node].deaf_until > self.now
+            || self.serve_old_claims(node, &event)
+            || self.intercept(node, &event)
+        {
             return;
         }
         match (&mut self.nodes[node].liar, event) {

@@ -1,0 +1,1 @@
+//! Races that chance would seldom bring about.
