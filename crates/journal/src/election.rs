@@ -520,7 +520,9 @@ fn become_leader<D: Disk>(
         founders.extend(manifest.members.iter().map(|member| member.address));
         founders.retain(|&address| mirrors.peers.is_answering(address));
     }
-    manifest.set = manifest.joint().is_none().then(|| manifest.set_id());
+    if manifest.joint().is_none() {
+        manifest.set.get_or_insert_default();
+    }
     let first_entry = log.append_manifest(ballot.term, manifest);
     Leader::new(ballot, first_entry, founders, mirrors.peers.clock.now())
 }
