@@ -12,8 +12,7 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 use std::time::Duration;
 
-/// In one answer. Each entry costs its taker a signature's check, in front of its commits.
-const MAX_ENTRIES: u64 = 32;
+/// In one answer.
 const MAX_ITEM_IDS: usize = 4096;
 
 /// A mirror's request, which is handled again once its fill has ended. A worker asks again by itself.
@@ -122,7 +121,7 @@ impl<D: Disk> Mirror<D> {
                 Tell::Extent(Extent { first_seq, last: self.holding(worker).last, policy })
             }
             &Topic::Entries(from, held_from) => {
-                let seqs = from..from.saturating_add(MAX_ENTRIES);
+                let seqs = from..u64::MAX;
                 let (tried, data) = self.store.read_parcels(&worker, seqs, Some(held_from))?;
                 Tell::Parcels(tried, data)
             }

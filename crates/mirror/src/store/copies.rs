@@ -8,6 +8,8 @@ use sealrun_storage::Disk;
 
 /// Bounds the reading that one question costs.
 const MAX_ENTRIES: usize = 64;
+/// Unless they fill the datagram first.
+const MAX_PARCELS: usize = 512;
 
 impl<D: Disk> Store<D> {
     pub fn position(&mut self, worker: &Address, seq: u64) -> Result<Option<Position>, Error> {
@@ -44,7 +46,7 @@ impl<D: Disk> Store<D> {
         held_from: Option<u64>,
     ) -> Result<(u32, Vec<u8>), Error> {
         let (mut tried, mut data) = (0, Vec::new());
-        for seq in seqs.take(MAX_ENTRIES) {
+        for seq in seqs.take(MAX_PARCELS) {
             let before = data.len();
             if let Some(at) = self.locate(worker, seq) {
                 self.send(at, held_from, &mut data)?;
