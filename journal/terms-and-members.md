@@ -26,7 +26,7 @@ It passed seeds 0 to 9,999 (`JOURNAL_SEEDS=0..10000 cargo test --release -p seal
 - *Joint consensus alone.* Growing from one to three would stop all commits until a newcomer had the whole log, and for
   good if both died. An empty newcomer would also look like a wiped member after a restart, and cause a new epoch. Going
   back from a joint set is unsafe for any leader but its author. Not built.
-- *Announce, fill, then joint.* Built. It costs one more entry. Commits never wait for a newcomer, a change can be called
+- *Announce, fill, then joint.* Built, until [handovers](handovers.md) took the place of its joint step. It costs one more entry. Commits never wait for a newcomer, a change can be called
   off, and every voter holds entries, so "holds nothing" can always mean lost.
 
 A two-node cluster gives each worker one mirror. With two, either node's outage would stall every worker, not half.

@@ -266,7 +266,7 @@ impl Election {
         let voters = fit.iter().filter(|m| if has_choice { is_willing(m) } else { is_voter(m) });
         let voters = voters.map(|voter| voter.address).collect();
         let seats = electorate.quorums[0].iter().map(Member::seat).collect();
-        let chain = mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity);
+        let chain = mirrors.sets.proof(manifest, &mirrors.peers.identity);
         let terms = Terms { term: log.term(), mirrors: fit, fill: &Some, is_leading: false };
         mirrors.hand_over(Plan { chain, voters, seats }, terms);
         false

@@ -219,6 +219,9 @@ impl Leader {
             self.head = Some((log.position(first_seq)?, log.manifest_seq()));
         }
 
+        if committed >= log.manifest_seq() {
+            mirrors.sets.recorded = manifest.set;
+        }
         self.hand_over(&manifest, log, mirrors);
         for member in followers {
             if contains(&manifest.members, member.address) {

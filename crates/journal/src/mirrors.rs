@@ -17,7 +17,7 @@ pub(crate) use sets::{is_open, is_past, is_sealed};
 use crate::manifest::Member;
 use pauses::Pauses;
 use sealrun_handover::Plan;
-use sealrun_protocol::{Address, Now, handover::Chain, mirror::MirrorState, quorum};
+use sealrun_protocol::{Address, Now, mirror::MirrorState, quorum};
 use std::collections::BTreeSet;
 
 /// The most own mirrors that are used. A datagram must hold a head for each of two such sets.
@@ -116,8 +116,8 @@ impl Mirrors {
 
     /// Takes a handover a step further. Once it is decided, [`Self::updated`] has the new set.
     pub fn hand_over(&mut self, plan: Plan, terms: Terms) {
-        if let Some(set) = self.proposer.advance(plan, terms, &mut self.peers) {
-            self.sets.decided = Some(Chain::new(&self.peers.identity, set));
+        if let Some(chain) = self.proposer.advance(plan, terms, &mut self.peers) {
+            self.sets.note_decision(chain, &self.peers.identity);
             self.peers.clock.wake_at(self.peers.clock.now());
         }
     }

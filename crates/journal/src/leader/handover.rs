@@ -74,7 +74,7 @@ impl Leader {
             })
         };
         let plan = Plan {
-            chain: mirrors.sets.anchor(manifest.set(), &mirrors.peers.identity),
+            chain: mirrors.sets.proof(manifest, &mirrors.peers.identity),
             voters: voters.iter().map(|voter| voter.address).collect(),
             seats: seats.iter().map(Member::seat).collect(),
         };

@@ -6,7 +6,7 @@ use sealrun_handover::{Plan, Progress, Round};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
     Address,
-    handover::{Ballot, Fill, Request, Set, SetId},
+    handover::{Ballot, Chain, Fill, Request, SetId},
     mirror::{Answer, ToMirror},
 };
 use std::{collections::BTreeSet, mem, time::Duration};
@@ -70,8 +70,8 @@ impl Proposer {
         }
     }
 
-    /// Call it on every pass for as long as the plan holds. Returns the set that was decided.
-    pub fn advance(&mut self, plan: Plan, terms: Terms, peers: &mut Peers) -> Option<Set> {
+    /// Call it on every pass for as long as the plan holds. Returns the chain once it is decided.
+    pub fn advance(&mut self, plan: Plan, terms: Terms, peers: &mut Peers) -> Option<Chain> {
         let has_new_role = mem::replace(&mut self.is_leading, terms.is_leading) != terms.is_leading;
         self.round.take_if(|round| has_new_role || *round.plan() != plan);
         if let Some(Progress::Failed(_)) = self.round.as_ref().map(Round::progress) {
@@ -91,10 +91,10 @@ impl Proposer {
         // The others hold the log already, and can catch up later.
         round.offer();
         if let Progress::Decided(handover) = round.progress() {
-            let voters = round.plan().voters.clone();
+            let Plan { chain, voters, .. } = round.plan().clone();
             (self.round, self.failures) = (None, 0);
             self.balkers.retain(|&it| handover.set.names(it) && !voters.contains(&it));
-            return Some(handover.set);
+            return Some(chain.extended(handover));
         }
         for (address, request) in round.requests() {
             let is_vote = !matches!(request, Request::Fill(..));

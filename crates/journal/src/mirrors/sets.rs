@@ -14,7 +14,9 @@ pub(crate) struct Sets {
     /// The genuine chains that are ahead of the log, as each mirror last gave them.
     heard: Vec<(Address, Chain)>,
     /// The last that a round of this process has decided.
-    pub(super) decided: Option<Chain>,
+    decided: Option<Chain>,
+    /// The last set that a committed manifest names, and with it the former members.
+    pub recorded: Option<SetId>,
     /// Spares signing a manifest's set again.
     anchor: Option<Chain>,
 }
@@ -23,7 +25,7 @@ impl Sets {
     pub fn handle_reply(&mut self, reply: &Reply, worker: Address) {
         if let Answer::Handover(answer) = &reply.body.answer
             && let handover::Reply::Chain(chain) = &**answer
-            && self.heard.iter().all(|(_, known)| known.newest().id != chain.newest().id)
+            && self.heard.iter().all(|(_, known)| known != chain)
             && chain.is_genuine(worker)
         {
             self.heard.retain(|(from, known)| *from != reply.from || !chain.replaces(known));
@@ -33,22 +35,43 @@ impl Sets {
         }
     }
 
-    /// Signs a set that is decided.
-    pub fn anchor(&mut self, set: Set, worker: &Identity) -> Chain {
-        self.anchor.take_if(|chain| chain.newest().id != set.id);
-        self.anchor.get_or_insert_with(|| Chain::new(worker, set)).clone()
+    /// After a lost quorum, only the worker's own signature can prove the next set.
+    pub fn note_decision(&mut self, chain: Chain, worker: &Identity) {
+        self.decided = Some(match chain.is_genuine(worker.address()) {
+            true => chain,
+            false => Chain::new(worker, chain.newest().clone()),
+        });
     }
 
-    fn after(&self, manifest: &Manifest) -> Option<&Chain> {
-        let all = self.heard.iter().map(|(_, chain)| chain).chain(&self.decided);
-        let later = all.filter(|chain| chain.newest().id > manifest.set_id());
+    /// What proves the manifest's set to a mirror. The worker's signature takes the place of a longer
+    /// chain only once the log names its former members, which may have the only copies of a result.
+    pub fn proof(&mut self, manifest: &Manifest, worker: &Identity) -> Chain {
+        let id = manifest.set_id();
+        let known = self.known().filter(|it| it.newest().id == id && self.recorded < Some(id));
+        if let Some(longest) = known.max_by_key(|chain| chain.handovers()) {
+            return longest.clone();
+        }
+        self.anchor.take_if(|chain| chain.newest().id != id);
+        self.anchor.get_or_insert_with(|| Chain::new(worker, manifest.set())).clone()
+    }
+
+    fn known(&self) -> impl Iterator<Item = &Chain> {
+        self.heard.iter().map(|(_, chain)| chain).chain(&self.decided)
+    }
+
+    /// The sets that have followed the manifest's, in order.
+    fn after(&self, manifest: &Manifest) -> Vec<&Set> {
+        let later = self.known().filter(|chain| chain.newest().id > manifest.set_id());
         let fit = later.filter(|chain| chain.overrides(&manifest.set()));
-        fit.reduce(|best, chain| if chain.replaces(best) { chain } else { best })
+        let mut sets =
+            Vec::from_iter(fit.flat_map(Chain::sets).filter(|it| it.id > manifest.set_id()));
+        sets.sort_by_key(|set| set.id);
+        sets
     }
 }
 
 impl Mirrors {
-    /// The manifest with the newest set as its members, and with all their keys that are known.
+    /// The manifest with the newest set as its members, and with all the keys that are known.
     /// `None` if that changes nothing.
     pub fn updated(&self, manifest: &Manifest) -> Option<Manifest> {
         let member = |Seat(address, node): &Seat| {
@@ -56,21 +79,17 @@ impl Mirrors {
             let keys = known.filter(|it| it.address == *address).find_map(|it| it.keys.clone());
             Member { address: *address, keys, node: node.clone() }
         };
-        let Some(chain) = self.sets.after(manifest) else {
-            let is_found = |it: &Member| it.keys.is_none() && member(&it.seat()).keys.is_some();
-            return manifest.members.iter().any(is_found).then(|| {
-                let members = manifest.members.iter().map(|it| member(&it.seat())).collect();
-                Manifest { members, ..manifest.clone() }
-            });
-        };
-        let Set { id, seats, gap, .. } = chain.newest();
-        let mut next = Manifest { set: Some(*id), unvouched: *gap, ..manifest.clone() };
-        for passed in chain.sets().flat_map(|set| &set.seats).map(member) {
-            if passed.keys.is_some() && !next.names(passed.address) {
-                next.former.push(passed);
-            }
+        let sets = self.sets.after(manifest);
+        let is_found = |it: &Member| it.keys.is_none() && member(&it.seat()).keys.is_some();
+        if sets.is_empty() && !manifest.members.iter().chain(&manifest.former).any(is_found) {
+            return None;
         }
-        next.settle_on(seats.iter().map(member).collect(), |old| !self.is_gone(old));
+        let mut next = manifest.clone();
+        next.members.iter_mut().chain(&mut next.former).for_each(|it| *it = member(&it.seat()));
+        for Set { id, seats, gap, .. } in sets {
+            (next.set, next.unvouched) = (Some(*id), *gap);
+            next.settle_on(seats.iter().map(member).collect(), |old| !self.is_gone(old));
+        }
         Some(next)
     }
 
@@ -85,7 +104,9 @@ impl Mirrors {
                 peers.request(mirror, ToMirror::Handover(Request::Ask.into()));
             }
         }
-        for member in manifest.members.iter().filter(|member| member.keys.is_none()) {
+        for member in
+            manifest.members.iter().chain(&manifest.former).filter(|member| member.keys.is_none())
+        {
             if directory.is_listed() && directory.node_of(member).is_none() {
                 directory.want(member.address);
             }
@@ -97,12 +118,13 @@ impl Mirrors {
         let (Some(state), id) = (self.peers.state(mirror.address), manifest.set_id()) else {
             return;
         };
-        let is_member = contains(&manifest.members, mirror.address);
+        let may_shorten =
+            contains(&manifest.members, mirror.address) && self.sets.recorded >= Some(id);
         let is_due = state.tenure.is_none_or(|known| {
-            known.set < id || is_member && known.set == id && known.handovers > 0
+            known.set < id || may_shorten && known.set == id && known.handovers > 0
         });
         if is_due && manifest.joint().is_none() {
-            let chain = self.sets.anchor(manifest.set(), &self.peers.identity);
+            let chain = self.sets.proof(manifest, &self.peers.identity);
             self.peers.request(mirror, ToMirror::Handover(Request::Learn(chain).into()));
         }
     }

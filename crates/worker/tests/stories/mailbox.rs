@@ -205,7 +205,8 @@ fn a_greeting_costs_no_entry_and_a_late_key_gets_what_waited_for_it() {
 
 #[test]
 fn a_deletion_withdraws_the_deposit_of_a_job_that_expires_in_the_same_step() {
-    let mut bench = Bench::new();
+    // A large result makes the trim wait, which would otherwise remove the deposit too.
+    let (mut bench, _) = crate::recovery::exited_then_restarted();
     let job = bench.run_keyed(OWNER, "sequence", "K");
     bench.pass(7 * DAY - HOUR);
     assert!(bench.is_deposited(job));

@@ -257,7 +257,7 @@ fn blob(bench: &Bench) -> Blob {
     bench.effects.iter().rev().find_map(kept).unwrap()
 }
 
-fn exited_then_restarted() -> (Bench, JobId) {
+pub fn exited_then_restarted() -> (Bench, JobId) {
     let mut bench = Bench::new();
     let job = bench.start(OWNER, "echo");
     bench.finish_with(job, End::Exited(3), Output::Folder("out".into()));
