@@ -42,14 +42,18 @@ impl Story {
     /// Sends every request that was ever made again. The checker compares the answers.
     pub(super) fn audit(&mut self) -> Result<(), Violation> {
         tracing::debug!("audit");
+        self.ask_again();
+        self.wait_for(Self::open_queries)?;
+        (0..CLIENTS).for_each(|client| self.world.inspect(client));
+        self.world.checker.verdict()
+    }
+
+    pub(super) fn ask_again(&mut self) {
         for client in 0..CLIENTS {
             for request in self.world.clients[client].requests.clone() {
                 self.world.query(client, ClientMessage::Submit(request));
             }
         }
-        self.wait_for(Self::open_queries)?;
-        (0..CLIENTS).for_each(|client| self.world.inspect(client));
-        self.world.checker.verdict()
     }
 
     /// With three members, one dead or frozen node must not hold up any work.

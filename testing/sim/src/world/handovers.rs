@@ -4,7 +4,7 @@ use super::{Input, Who, World};
 use sealrun_mirror::wire::{Ask, Body, Message, Signed, Tell};
 use sealrun_protocol::{
     Address, Envelope,
-    handover::{Chain, Reply, Request, Tenure},
+    handover::{Chain, Reply, Request, SetId, Tenure},
     route::{Lane, LinkEvent},
 };
 use std::time::Duration;
@@ -58,6 +58,21 @@ impl World {
         self.schedule(Who::Node(letter.to), Duration::ZERO, input);
     }
 
+    /// In the name of a mirror that lies.
+    #[cfg(test)]
+    pub fn forge(&mut self, from: usize, to: usize, message: Message) {
+        let liar = self.nodes[from].mirror().expect("it is running").identity();
+        let datagram = Signed::Handover(message.into()).to(self.nodes[to].address, liar);
+        let command = sealrun_protocol::route::LinkCommand::Send(datagram);
+        self.send_from_mirror(from, Lane::Control, vec![command]);
+    }
+
+    /// `sealrun relay vouch`.
+    #[cfg(test)]
+    pub fn vouch(&mut self, node: usize) {
+        self.step_mirror(node, |mirror, _| mirror.vouch().map(drop));
+    }
+
     /// Delivers what was held, and holds no more.
     pub fn release_mail(&mut self) {
         self.mail.hold(|_| false);
@@ -88,7 +103,7 @@ impl World {
             self.mail.released.swap_remove(at);
             return false;
         }
-        let Some(letter) = self.open(to, event) else { return false };
+        let Some(letter) = self.open_letter(to, event) else { return false };
         let Mail { filter, held, delivered, .. } = &mut self.mail;
         let is_held = filter.as_mut().is_some_and(|holds| holds(&letter));
         tracing::debug!("{:?} from node {}, held: {is_held}", letter.stage, letter.from);
@@ -97,7 +112,7 @@ impl World {
         is_held
     }
 
-    fn open(&self, to: usize, event: &LinkEvent) -> Option<Letter> {
+    pub(super) fn open_letter(&self, to: usize, event: &LinkEvent) -> Option<Letter> {
         let (LinkEvent::Delivery(delivery), Some(_)) = (event, &self.mail.filter) else {
             return None;
         };
@@ -109,6 +124,14 @@ impl World {
         };
         let (from, stage) = (self.node_of(from)?, Stage::of(&message.body));
         Some(Letter { from, to, stage, message: *message, event: event.clone() })
+    }
+}
+
+impl Letter {
+    /// The set that its sender takes for decided.
+    pub fn set(&self) -> Option<SetId> {
+        let Body::Ask(ask) = &self.message.body else { return None };
+        Some(ask.chain()?.newest().id)
     }
 }
 

@@ -372,6 +372,7 @@ impl World {
     pub(super) fn call_mirror(&mut self, node: usize, event: LinkEvent) {
         if self.access.loses_surveys
             && matches!(&event, LinkEvent::Delivery(it) if it.head == Envelope::Copies.encode())
+            && self.open_letter(node, &event).is_none()
         {
             return;
         }

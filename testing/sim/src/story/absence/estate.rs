@@ -12,20 +12,20 @@ use sealrun_protocol::{JobId, Secret, mailbox::Name, message::ClientMessage};
 use sealrun_worker::{Command, machine::Activity};
 use std::{mem, time::Duration};
 
-const OWNER: usize = 0;
-const GUEST: usize = CLIENTS - 1;
+pub const OWNER: usize = 0;
+pub const GUEST: usize = CLIENTS - 1;
 /// A worker that is idle for this long has asked every mirror for what was left.
 const READING_TAKES: Duration = Duration::from_secs(15);
 const DEPOSITS_TAKE: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub struct Estate {
-    results: Vec<JobId>,
+    pub results: Vec<JobId>,
     /// Results that no mirror may serve to that client.
     taken: Vec<(usize, JobId)>,
     /// Accepted, and held back by a pause.
     queued: Vec<JobId>,
-    left: Vec<JobId>,
+    pub left: Vec<JobId>,
     cancelled: Vec<JobId>,
 }
 
@@ -197,18 +197,18 @@ impl Absence {
         }
     }
 
-    fn reagent(&mut self) -> Draft {
+    pub(super) fn reagent(&mut self) -> Draft {
         let draft = self.story.draft("reagent");
         Draft { key: Some(format!("FC-{}", self.story.drafts)), ..draft }
     }
 
-    fn reagent_to_leave(&mut self) -> Draft {
+    pub(super) fn reagent_to_leave(&mut self) -> Draft {
         let dice = self.dice();
         let inputs = dice.percent(40).then(|| blob_of(Secret(dice.rng().bytes()), 2));
         Draft { leave: true, inputs, ..self.reagent() }
     }
 
-    fn entry(&self, job: JobId) -> Option<&Entry> {
+    pub(super) fn entry(&self, job: JobId) -> Option<&Entry> {
         self.story.world.clients[OWNER].book()?.job(job)
     }
 }

@@ -7,6 +7,7 @@ use crate::{
     world::{MAX_NODES, Stop, Who},
 };
 use sealrun_storage::fake::FakeDisk;
+use std::collections::BTreeSet;
 
 impl Absence {
     /// The host takes the word of whichever node gives it first.
@@ -91,11 +92,22 @@ impl Absence {
         self.note("host: added a node", node);
     }
 
-    pub(super) fn drain_and_retire(&mut self, node: usize) -> Told {
-        self.world().set_draining(node, true);
-        self.note("host: drained a node", node);
+    /// With another at once, if three nodes would stay.
+    fn drain_and_retire(&mut self, node: usize) -> Told {
+        let other = (self.nodes().len() > 4).then(|| self.pick_a_node());
+        let nodes = BTreeSet::from_iter(other.into_iter().chain([node]));
+        nodes.iter().for_each(|&node| self.drain(node));
         self.disturb()?;
         self.mend_nodes();
+        nodes.into_iter().try_for_each(|node| self.retire_once_drained(node))
+    }
+
+    pub(super) fn drain(&mut self, node: usize) {
+        self.world().set_draining(node, true);
+        self.note("host: drained a node", node);
+    }
+
+    pub(super) fn retire_once_drained(&mut self, node: usize) -> Told {
         self.wait(|it| {
             let verdict = it.world().verdict(node);
             (!verdict.is_clear()).then(|| format!("a drain never ends: {}", verdict.details()))

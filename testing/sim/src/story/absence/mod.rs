@@ -14,7 +14,7 @@ use super::{DAY, Story, TASKS, questions::require};
 use crate::{
     Promise, Report, Violation,
     dice::Dice,
-    world::{Site, Sizes, Stop, Who, World},
+    world::{Letter, Site, Sizes, Stop, Who, World},
 };
 use estate::Estate;
 use sealrun_protocol::{Address, handover::SetId};
@@ -156,8 +156,8 @@ impl Absence {
     fn run_for(&mut self, time: Duration) -> Told {
         let world = &mut self.story.world;
         world.run_for(time)?;
-        for node in 0..world.nodes.len() {
-            let Some(id) = world.tenure(node).map(|it| it.set) else { continue };
+        let known = (0..world.nodes.len()).filter_map(|node| Some(world.tenure(node)?.set));
+        for id in Vec::from_iter(known.chain(world.mail.held.iter().filter_map(Letter::set))) {
             let is_rival = |it: &SetId| *it != id && SetId { tag: id.tag, ..*it } == id;
             require(!self.sets.iter().any(is_rival), Promise::P6, "a set has two successors")?;
             if self.sets.insert(id) && id.number > 0 {

@@ -1,1 +1,0 @@
-//! Races that chance would seldom bring about.

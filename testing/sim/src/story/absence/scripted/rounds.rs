@@ -1,0 +1,171 @@
+//! Rounds that stall halfway.
+
+use super::*;
+use crate::world::{Stop, Taken};
+use sealrun_protocol::{mailbox::Name, message::ClientMessage};
+use sealrun_worker::Command;
+
+#[test]
+fn a_worker_commits_nothing_in_a_sealed_set_and_finishes_its_handover() -> Told {
+    for is_suspended in [false, true] {
+        let (mut it, [a, _, c]) = Absence::settled(0, 4)?;
+        let sealed = it.set();
+        it.go_away(if is_suspended { Return::Wakes } else { Return::OwnDisk });
+        it.leave_undecided(&[a])?;
+        it.world().switch_off(Who::Node(c));
+        it.world().resume(WORKER);
+        it.world().switch_on(WORKER);
+        it.start_a_reagent()?;
+        require(it.set() > sealed, Promise::P6, "a job started on the word of a sealed set")?;
+        it.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sealed_set_withholds_the_all_clear_until_another_member_finishes_its_handover() -> Told {
+    let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    let proposer = it.stall(|it| it.stage == Stage::Promise)?.to;
+    // Nothing calls for a handover now, but for the seal.
+    it.world().set_draining(a, false);
+    it.world().stop(Who::Node(proposer), Stop::Kill);
+    it.run_for(A_WHILE)?;
+    require(it.withheld_all_clear().is_some(), Promise::Custody, "all is clear under a seal")?;
+    it.world().mail.held.clear();
+    it.await_all_clear()
+}
+
+#[test]
+fn no_set_opens_before_every_member_has_signed_for_it() -> Told {
+    let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+    let first = it.set();
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    it.stall(|it| it.stage == Stage::Sign && it.to != it.from)?;
+    it.ensure_no_handover(first, "on one signature")?;
+    it.finish()
+}
+
+#[test]
+fn a_later_ballot_decides_the_same_set() -> Told {
+    let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    it.stall(|it| it.stage == Stage::Learn)?;
+    let seals = |it: &mut Absence| {
+        it.world().mail.delivered.iter().filter(|it| it.stage == Stage::Seal).count()
+    };
+    let before = seals(&mut it);
+    it.run_for(A_WHILE)?;
+    assert!(seals(&mut it) > before);
+    it.finish()
+}
+
+#[test]
+fn no_member_signs_under_a_ballot_that_was_outbid() -> Told {
+    let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    let late = it.stall(|it| it.stage == Stage::Sign)?;
+    let first = it.world().tenure(late.to);
+    it.wait(|it| (it.world().tenure(late.to) == first).then(|| "nobody bids again".into()))?;
+    it.world().deliver(&late);
+    it.run_for(SECOND)?;
+    let has_signed = it.world().mail.delivered.iter().any(|it| it.stage == Stage::Consent);
+    require(!has_signed, Promise::P6, "a member broke its promise")?;
+    it.finish()
+}
+
+/// It may have come back from a snapshot, and have signed for another set meanwhile.
+#[test]
+fn a_ballot_fails_if_a_member_reboots_between_its_promise_and_its_signature() -> Told {
+    let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+    let first = it.set();
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    let voter = it.stall(|it| it.stage == Stage::Sign && it.to != it.from)?.to;
+    it.reboot(voter);
+    it.world().boot_later(Who::Node(voter), 10);
+    it.world().mail.hold(|it| it.stage == Stage::Seal);
+    it.ensure_no_handover(first, "on a signature from a later boot")?;
+    let mut mail = it.world().mail.delivered.iter();
+    assert!(mail.any(|it| it.stage == Stage::Consent && it.from == voter));
+    it.finish()
+}
+
+#[test]
+fn a_sealed_set_takes_no_left_job_and_the_next_one_does() -> Told {
+    let (mut it, [a, b, _]) = Absence::settled(0, 5)?;
+    it.world().switch_off(WORKER);
+    it.leave_undecided(&[a, b])?;
+    let draft = it.reagent_to_leave();
+    let job = it.world().submit(OWNER, vec![draft])[0];
+    let is_left = |it: &Absence| it.entry(job).is_some_and(|entry| entry.left);
+    it.run_for(10 * SECOND)?;
+    require(!is_left(&it), Promise::Custody, "a job was left after the next set was filled")?;
+    it.mend_nodes();
+    it.wait(|it| (!is_left(it)).then(|| "the job is never left".into()))?;
+    it.estate.left.push(job);
+    it.world().switch_off(Who::Client(OWNER));
+    [a, b].into_iter().try_for_each(|node| it.retire_once_drained(node))?;
+    it.finish()
+}
+
+/// A survey would bring them too, but the worker may start before that, and hear only newcomers.
+#[test]
+fn newcomers_have_every_left_cancel_and_small_result_when_their_set_opens() -> Told {
+    let (mut it, members @ [a, b, c]) = Absence::settled(0, 5)?;
+    it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![0] });
+    (0..4).try_for_each(|_| it.run_reagents(OWNER).map(drop))?;
+    it.story.order(&Command::Pause { task: None })?;
+    let draft = it.reagent();
+    let job = it.world().submit(OWNER, vec![draft])[0];
+    it.run_for(SECOND)?;
+    it.world().switch_off(WORKER);
+    it.world().cancel(OWNER, job);
+    it.wait(|it| (!it.entry(job)?.cancel_left).then(|| "the cancel is not left".into()))?;
+    it.world().switch_off(Who::Client(OWNER));
+    it.world().access.loses_surveys = true;
+    [a, b].into_iter().for_each(|node| it.drain(node));
+    it.run_for(A_WHILE)?;
+    assert_eq!(Vec::from_iter(it.members().into_iter().filter(|it| members.contains(it))), [c]);
+    members.into_iter().for_each(|node| it.world().nodes[node].deaf_until = Duration::MAX);
+    it.tempt(Site::empty())?;
+    let has_started = it.world().status(0).is_some_and(|it| it.state == Activity::Serving);
+    require(has_started, Promise::Custody, "two members cannot rebuild the worker")?;
+    require(!it.world().checker.has_run(job), Promise::P4, "a job outran its left cancel")?;
+    it.world().access.loses_surveys = false;
+    it.finish()
+}
+
+#[test]
+fn two_sealed_members_serve_nobody_whom_the_next_set_has_revoked() -> Told {
+    let (mut it, [a, b, _]) = Absence::settled(0, 5)?;
+    it.world().change_grant(0, Some(Vec::new()));
+    it.run_for(SECOND)?;
+    it.story.ask(GUEST, &ClientMessage::Tasks)?;
+    let jobs = it.run_reagents(GUEST)?;
+    it.run_for(A_WHILE)?;
+    it.world().switch_off(WORKER);
+    it.leave_undecided(&[a, b])?;
+    let (sealed, others) = (it.set(), Vec::from_iter((0..5).filter(|it| ![a, b].contains(it))));
+    it.world().mail.hold(move |it| it.stage == Stage::Learn && [a, b].contains(&it.to));
+    it.wait(|it| (it.set() == sealed).then(|| "the handover never ends".into()))?;
+    [a, b].into_iter().for_each(|node| it.world().nodes[node].deaf_until = Duration::MAX);
+    it.world().switch_on(WORKER);
+    it.start_a_reagent()?;
+    let guest = it.world().clients[GUEST].user.clone();
+    it.story.take(Command::Revoke { name: "guest".into() }, Taken::Grant(guest.address()))?;
+
+    let world = it.world();
+    world.switch_off(WORKER);
+    others.into_iter().for_each(|node| world.switch_off(Who::Node(node)));
+    world.run_for(5 * SECOND)?;
+    [a, b].into_iter().for_each(|node| world.nodes[node].deaf_until = Duration::ZERO);
+    world.search_for(&guest, jobs.iter().map(|&job| (Name::Outcome(job), job)).collect());
+    world.run_for(5 * SECOND)?;
+    assert_eq!(world.tenure(a).map(|it| it.set), Some(sealed));
+    Ok(())
+}
