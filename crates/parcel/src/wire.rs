@@ -8,7 +8,7 @@
 use sealrun_protocol::{
     KeyProof,
     mailbox::Slip,
-    mirror::{Entry, Tombstone},
+    mirror::{Entry, Tombstone, parse_tombstone},
 };
 use std::ops::Range;
 
@@ -49,7 +49,7 @@ impl<'a> Parcel<'a> {
         let parts = forms.as_chunks().0.iter().map(|&form| {
             let mut take = |len| rest.split_off(..len);
             Some(match u32::from_be_bytes(form) {
-                RELEASED => Part::Released(take(size_of::<Tombstone>())?.try_into().ok()?),
+                RELEASED => Part::Released(parse_tombstone(take(size_of::<Tombstone>())?)?),
                 KEPT => Part::Kept(u64::from_be_bytes(take(8)?.try_into().ok()?)),
                 WITHHELD => Part::Withheld,
                 len => Part::Bytes(take(len as usize)?),

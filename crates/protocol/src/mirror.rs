@@ -5,7 +5,7 @@
 
 mod entry;
 
-pub use entry::{Clear, Digest, Entry, Release, Tombstone};
+pub use entry::{Clear, Digest, Entry, Release, Tombstone, parse_tombstone};
 
 use crate::{
     Address, Hash, Identity, KeyProof, Label, Signature, codec, compat,

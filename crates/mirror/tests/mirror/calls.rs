@@ -1,8 +1,9 @@
 use crate::rig::{Chain, Rig, append, ballot, small};
+use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope,
     mailbox::Message,
-    mirror::{Answer, Ballot, MirrorState, Redirect, ToMirror},
+    mirror::{Answer, Ballot, Clear, Entry, MirrorState, Redirect, Release, ToMirror},
     route::{Delivery, LinkCommand, LinkEvent, Route},
 };
 use std::time::Duration;
@@ -204,4 +205,19 @@ fn the_hosts_word_ends_the_doubt_of_reboots_but_not_of_a_known_restore() {
     rig.mirror.set_restore(Some(doubt(3, 7)));
     let state = rig.state(0);
     assert_eq!((state.restored, state.is_vouched), (Some(doubt(3, 7)), None));
+}
+
+#[test]
+fn a_tombstone_of_zeros_does_not_pass_for_damage_of_the_store() {
+    let release = [Release { seq: 1, index: 0, tombstone: [0; 16] }.encode()];
+    for (part, releases) in [(Part::Bytes(&[5; 900]), &release[..]), (Part::Released([0; 16]), &[])]
+    {
+        let (mut rig, mut data) = (Rig::new(small()), Vec::new());
+        let clear = Clear { digests: &[[1; 16]], releases, ..Clear::default() };
+        let entry = [Entry::header_of(1, 1, Default::default(), clear, 40), vec![1; 40]].concat();
+        Parcel { entry: Entry::parse(&entry).unwrap().0, parts: vec![part] }.write(&mut data);
+        rig.send(0, append(1, false), &data).and_then(|()| rig.sync()).unwrap();
+        rig.pass(Duration::from_secs(30)).unwrap();
+        assert!(rig.reopen().is_ok());
+    }
 }

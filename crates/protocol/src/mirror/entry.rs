@@ -223,6 +223,11 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// Zeros mark a stored result that is not erased, so as a tombstone they would read back as damage.
+pub fn parse_tombstone(bytes: &[u8]) -> Option<Tombstone> {
+    bytes.try_into().ok().filter(|tombstone| *tombstone != Tombstone::default())
+}
+
 impl Release {
     pub const BYTES: usize = 8 + 2 + size_of::<Tombstone>();
 
@@ -235,6 +240,6 @@ impl Release {
         let (seq, rest) = bytes.split_first_chunk()?;
         let (index, tombstone) = rest.split_first_chunk()?;
         let (seq, index) = (u64::from_be_bytes(*seq), u16::from_be_bytes(*index));
-        Some(Self { seq, index, tombstone: tombstone.try_into().ok()? })
+        Some(Self { seq, index, tombstone: parse_tombstone(tombstone)? })
     }
 }
