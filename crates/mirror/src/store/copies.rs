@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::Error;
-use sealrun_parcel::{Parcel, Part};
+use sealrun_parcel::{Parcel, Part, Row};
 use sealrun_protocol::{Address, Hash, limits::MAX_ENTRY_PAYLOAD_BYTES, mirror::Position};
 use sealrun_storage::Disk;
 
@@ -22,7 +22,7 @@ impl<D: Disk> Store<D> {
         Ok(self.read(at, &mut Vec::new())?.has_signature())
     }
 
-    /// Some entries from this one on that lack results, and the one from which to look for more.
+    /// Some entries from this one on that lack results or tombstones, and where to look for more.
     pub fn withheld(
         &mut self,
         worker: &Address,
@@ -31,7 +31,8 @@ impl<D: Disk> Store<D> {
         let (first, last) = self.results(worker).and_then(|it| it.lacks).unwrap_or((1, 0));
         let (mut seqs, mut lacking) = (first.max(from)..=last, Vec::new());
         for seq in seqs.by_ref().take(MAX_ENTRIES) {
-            if self.lacks_results(worker, seq)? {
+            let Some(at) = self.locate(worker, seq) else { continue };
+            if self.rows(at, &mut Vec::new())?.1.iter().any(Row::is_withheld) {
                 lacking.push(seq);
             }
         }
@@ -60,7 +61,8 @@ impl<D: Disk> Store<D> {
         Ok((tried, data))
     }
 
-    /// Takes each withheld result that matches its digest in this mirror's own entry.
+    /// Takes each withheld result that matches its digest in this mirror's own entry, or else its
+    /// tombstone, which only the worker can check.
     pub fn take_results(&mut self, worker: Address, mut data: &[u8]) -> Result<(), Error> {
         while let Some((theirs, rest)) = Parcel::parse(data) {
             data = rest;
@@ -70,9 +72,12 @@ impl<D: Disk> Store<D> {
             let Some((mut own, _)) = Parcel::parse(&bytes) else { continue };
             let offers = theirs.parts.into_iter().zip(own.entry.digests());
             for (part, (offer, digest)) in own.parts.iter_mut().zip(offers) {
-                if let (Part::Withheld, Part::Bytes(result)) = (*part, offer)
-                    && Hash::of(result).0.starts_with(digest)
-                {
+                let is_wanted = match (*part, offer) {
+                    (Part::Withheld, Part::Bytes(result)) => Hash::of(result).0.starts_with(digest),
+                    (Part::Withheld, Part::Released(_)) => true,
+                    _ => false,
+                };
+                if is_wanted {
                     (*part, has_gained) = (offer, true);
                 }
             }

@@ -239,7 +239,7 @@ impl<D: Disk> Store<D> {
         self.worker(worker)?.locate(seq)
     }
 
-    fn rows<'a>(
+    pub(super) fn rows<'a>(
         &mut self,
         at: Location,
         bytes: &'a mut Vec<u8>,

@@ -56,6 +56,20 @@ fn a_new_disk_gets_the_results_and_items_of_every_survivor() {
     }
 }
 
+/// A worker that is rebuilt would otherwise wait for every mirror to deny the result.
+#[test]
+fn a_new_set_has_the_tombstone_of_a_result_that_the_witness_never_had() {
+    let mut site = Site::new(3);
+    let (log, mut released) = (site.grow(&Log::default(), 1, 1), Vec::new());
+    let (entry, parts) = (Entry::parse(&log.0[0].0).unwrap().0, vec![Part::Released([7; 16])]);
+    Parcel { entry, parts }.write(&mut released);
+    site.rigs[1].call(0, append(1, true), &released);
+    site.give(2, &log, 1..=1, false);
+    site.wipe(0);
+    site.run(30);
+    assert_eq!(MEMBERS.map(|node| site.read(node) == released), [true; 3]);
+}
+
 #[test]
 fn a_member_with_a_stale_branch_or_an_old_log_is_made_level() {
     for first_seq in [1, 50] {
@@ -174,8 +188,7 @@ fn bytes_that_the_worker_did_not_write_are_not_copied() {
         let mut site = Site::new(3);
         let log = site.grow(&Log::default(), 1, 5);
         let mut forged = log.clone();
-        let (entry, result) = &mut forged.0[2];
-        // The link does not cover the middle of the ciphertext.
+        let (entry, result) = &mut forged.0[4];
         let middle = entry.len() - 300;
         *if spoils_result { &mut result[0] } else { &mut entry[middle] } ^= 1;
         for node in MEMBERS {
@@ -183,7 +196,9 @@ fn bytes_that_the_worker_did_not_write_are_not_copied() {
         }
         site.wipe(0);
         site.run(30);
-        assert!(site.read(0) == log.data(1..=5, true));
+        // A forged end may pass for the best, and then nothing is handed over.
+        let genuine = |end| site.read(0) == log.data(1..=end, true);
+        assert!((if spoils_result { 5 } else { 4 }..=5).any(genuine));
     }
 }
 
