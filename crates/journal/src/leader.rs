@@ -35,6 +35,8 @@ pub(crate) struct Leader {
     ballot: Ballot,
     /// The record of this term. Nothing is committed by counting copies until it is.
     first_entry: u64,
+    /// The last entry that it has taken for committed, or else the record of its term.
+    relied_on: u64,
     /// Mirrors with no knowledge that may be filled. Any other must join through a change.
     admitted: BTreeSet<Address>,
     feed: Feed,
@@ -72,6 +74,7 @@ impl Leader {
         Self {
             ballot,
             first_entry,
+            relied_on: first_entry,
             admitted: founders.into_iter().collect(),
             feed: Feed::default(),
             membership: Membership::new(now),
@@ -180,10 +183,11 @@ impl Leader {
     /// Changes members if need be, and sends mirrors what they lack. `first_seq` is committed.
     pub fn advance<D: Disk>(
         &mut self,
-        first_seq: u64,
+        (first_seq, committed): (u64, u64),
         log: &mut Log<D>,
         mirrors: &mut Mirrors,
     ) -> Result<()> {
+        self.relied_on = self.relied_on.max(committed);
         self.note_gap(log);
         let manifest = log.manifest().cloned().unwrap_or_default();
         if !mirrors.awaits_left(&manifest) {
@@ -222,7 +226,7 @@ impl Leader {
         if committed >= log.manifest_seq() {
             mirrors.sets.recorded = manifest.set;
         }
-        self.hand_over(&manifest, log, mirrors);
+        self.hand_over(&manifest, log, mirrors)?;
         for member in followers {
             if contains(&manifest.members, member.address) {
                 mirrors.announce_set(&manifest, member);

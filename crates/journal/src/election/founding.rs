@@ -155,6 +155,10 @@ pub(super) fn successors_of(
         let retired = state.retired_in.map(|term| (term, state.retired_at.unwrap_or(u64::MAX)));
         let retired =
             state.successors.iter().filter(|_| retired.map_or(is_member(address), is_news));
+        // A proven chain knows better than a mirror that left its set long ago.
+        let is_outdated =
+            state.tenure.is_some_and(|it| Some(it.set) <= mirrors.sets.newest().max(manifest.set));
+        let retired = retired.filter(|_| !is_outdated);
         let redirect = state.redirect.iter().filter(|to| is_news(to.at)).map(|to| &to.members);
         all.extend(retired.chain(redirect).flat_map(|named| named.iter().take(MAX_SUCCESSORS)));
     }

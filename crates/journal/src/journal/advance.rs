@@ -104,7 +104,7 @@ impl<D: Disk> Journal<D> {
             self.first_seq = manifest.first_seq;
             self.log.drop_before(self.first_seq)?;
         }
-        leader.advance(self.first_seq, &mut self.log, &mut self.mirrors)
+        leader.advance((self.first_seq, self.committed), &mut self.log, &mut self.mirrors)
     }
 
     /// A copy that has served goes on running its jobs while it wins a higher term.

@@ -33,6 +33,7 @@ impl<D: Disk> Journal<D> {
     /// The cancels among the items that were taken have been appended.
     pub fn note_left_recorded(&mut self) {
         self.mirrors.left.is_unrecorded = !self.mirrors.left.inbox.is_empty();
+        self.mirrors.left.recorded_through = self.last_seq();
         self.wake();
     }
 

@@ -3,7 +3,7 @@
 
 use super::Leader;
 use crate::{
-    Gap,
+    Gap, Result,
     log::Log,
     manifest::{Manifest, Member},
     mirrors::{Mirrors, Terms, has_majority, is_past, is_sealed, knows},
@@ -43,16 +43,18 @@ impl Leader {
     pub(super) fn hand_over<D: Disk>(
         &self,
         manifest: &Manifest,
-        log: &Log<D>,
+        log: &mut Log<D>,
         mirrors: &mut Mirrors,
-    ) {
+    ) -> Result<()> {
         let id = manifest.set_id();
         let is_sealed =
             |m: &Member| mirrors.peers.state(m.address).is_some_and(|it| is_sealed(it, id));
         let is_due = mirrors.proposer.has_sealed(id)
             || self.membership.is_ready() && !mirrors.awaits_left(manifest)
             || manifest.members.iter().any(is_sealed) && self.must_unseal(manifest, mirrors);
-        let Some(voters) = is_due.then(|| self.voters(manifest, mirrors)).flatten() else { return };
+        let Some(voters) = is_due.then(|| self.voters(manifest, mirrors)).flatten() else {
+            return Ok(());
+        };
         let has_quorum = has_majority(&manifest.members, |m| voters.contains(&m));
         // A cancel that was left just before the seal must reach the next set, in the log if possible.
         let lacks_left = has_quorum
@@ -62,13 +64,15 @@ impl Leader {
             && mirrors.peers.clock.reached(mirrors.proposer.sealing_since + LEFT_PATIENCE);
         let change = manifest.change.as_ref().filter(|_| self.membership.is_ready() && !is_stuck);
         if change.is_none() && !has_quorum {
-            return;
+            return Ok(());
         }
         let seats = change.map_or(&manifest.members, |change| &change.target);
         // A restored voter may lack a commit, so the promises do not say how much is needed.
+        let needed = self.relied_on.max(mirrors.left.recorded_through);
+        let needed = if has_quorum { log.position(needed)? } else { log.last() };
         let fill = &|least: Fill| {
             (!lacks_left || change.is_none()).then(|| Fill {
-                last: log.last().max(least.last),
+                last: needed.max(least.last),
                 term: self.term().max(least.term),
                 sources: if lacks_left { least.sources } else { Vec::new() },
             })
@@ -85,6 +89,7 @@ impl Leader {
             is_leading: true,
         };
         mirrors.hand_over(plan, terms);
+        Ok(())
     }
 
     /// A liar could claim a seal after every handover, so one that stops no commit may have to wait.

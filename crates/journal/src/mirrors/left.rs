@@ -18,6 +18,8 @@ pub(crate) struct Left {
     pub inbox: Vec<Item>,
     /// The log may lack a cancel that has been fetched.
     pub is_unrecorded: bool,
+    /// Otherwise it has them all by this entry.
+    pub recorded_through: u64,
 }
 
 /// What is known of one mirror's items.

@@ -32,7 +32,7 @@ pub(crate) struct Proposer {
     balkers: BTreeSet<Address>,
     failures: u32,
     retry_at: Duration,
-    begun_at: Duration,
+    overdue_at: Duration,
 }
 
 /// What the worker's role contributes to a round.
@@ -96,11 +96,20 @@ impl Proposer {
             self.balkers.retain(|&it| handover.set.names(it) && !voters.contains(&it));
             return Some(chain.extended(handover));
         }
-        for (address, request) in round.requests() {
-            let is_vote = !matches!(request, Request::Fill(..));
-            if is_vote && peers.clock.reached(self.begun_at + VOTER_PATIENCE) {
-                self.balkers.insert(address);
+        let requests = round.requests();
+        if peers.clock.reached(self.overdue_at) {
+            self.overdue_at = peers.clock.now() + VOTER_PATIENCE;
+            let voters = &round.plan().voters;
+            match round.progress() {
+                // One voter's log may be false, or more than the others have room for.
+                Progress::Filling if !voters.is_empty() => {
+                    self.balkers = [voters[peers.rng.below(voters.len() as u64) as usize]].into();
+                }
+                _ => self.balkers.extend(requests.iter().map(|(voter, _)| voter)),
             }
+            peers.clock.wake_at(peers.clock.now());
+        }
+        for (address, request) in requests {
             let held = peers.state(address).map(|state| state.last);
             let is_early = matches!(&request, Request::Fill(.., fill) if held < Some(fill.last));
             let mirror = terms.mirrors.iter().find(|mirror| mirror.address == address);
@@ -117,9 +126,9 @@ impl Proposer {
         let promised = tenures.filter_map(|tenure| tenure.sealed.filter(|_| tenure.set == old));
         let highest = promised.filter(|it| it.round < MAX_ROUND).max().max(self.last_ballot);
         let ballot = *self.last_ballot.insert(Ballot::above(highest, peers.rng.u64()));
-        self.begun_at = peers.clock.now();
+        self.overdue_at = peers.clock.now() + VOTER_PATIENCE;
         if self.sealing.replace(old) != Some(old) {
-            self.sealing_since = self.begun_at;
+            self.sealing_since = peers.clock.now();
         }
         self.last_offer = self.last_offer.max(old).next_root(term, ballot.nonce);
         self.round = Some(Round::of_worker(plan, ballot, self.last_offer, peers.identity.clone()));

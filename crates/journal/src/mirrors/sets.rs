@@ -55,6 +55,11 @@ impl Sets {
         self.anchor.get_or_insert_with(|| Chain::new(worker, manifest.set())).clone()
     }
 
+    /// The latest that has been proved to this process.
+    pub fn newest(&self) -> Option<SetId> {
+        self.known().map(|chain| chain.newest().id).max()
+    }
+
     fn known(&self) -> impl Iterator<Item = &Chain> {
         self.heard.iter().map(|(_, chain)| chain).chain(&self.decided)
     }

@@ -1,6 +1,7 @@
 //! Runs in which the host does a chore whenever any node gives the all-clear, while the worker is off.
 //!
-//! No node may give it while a member's copy is gone, and every node must once the worker has run.
+//! No node may give it while a member's copy is gone and no handover has followed, and
+//! every node must once the worker has run.
 //! In the end the worker's own disk is lost too, and it must come back whole, in the same epoch.
 
 use super::{Story, TASKS};
@@ -10,6 +11,7 @@ use crate::{
     world::{Site, Stop, Who, World},
 };
 use sealrun_journal::MirrorRole;
+use sealrun_protocol::handover::SetId;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
@@ -23,11 +25,10 @@ type Told<T = ()> = Result<T, Violation>;
 
 /// One absence of the worker.
 struct Absence {
-    members: Vec<usize>,
     /// The node of the last chore, and when that was done.
     last: (usize, Duration),
-    /// What has befallen a member's copy.
-    harm: Option<&'static str>,
+    /// What has befallen a member's copy, and in which set.
+    harm: Option<(&'static str, Option<SetId>)>,
     /// A member, and its disk from before a commit that only one other member has.
     snapshot: Option<(usize, FakeDisk)>,
 }
@@ -79,8 +80,9 @@ impl Story {
             self.world.switch_on(Who::Node(away));
         }
         self.world.switch_off(WORKER);
-        let harm = (members.len() < 3).then_some("it has fewer than three mirrors");
-        Ok(Absence { last: (members[0], self.world.now), members, harm, snapshot })
+        let harm =
+            (members.len() < 3).then_some(("it has fewer than three mirrors", self.newest_set()));
+        Ok(Absence { last: (members[0], self.world.now), harm, snapshot })
     }
 
     pub(super) fn member_nodes(&self) -> Vec<usize> {
@@ -90,14 +92,25 @@ impl Story {
         members.filter_map(|it| node_of(it.address)).collect()
     }
 
+    fn newest_set(&self) -> Option<SetId> {
+        self.world.newest_chain().map(|chain| chain.newest().id)
+    }
+
+    fn is_member(&self, node: usize) -> bool {
+        self.world
+            .newest_chain()
+            .is_some_and(|it| it.newest().names(self.world.nodes[node].address))
+    }
+
     /// Returns whether it came.
     fn wait_for_all_clear(&mut self, absence: &Absence) -> Told<bool> {
         let (give_up_at, (last, done_at)) = (self.world.now + HOSTS_PATIENCE, absence.last);
         while self.world.now < give_up_at {
             let knows = |&node: &usize| node == last || self.world.now >= done_at + NEWS_TAKES;
             let mut nodes = (0..self.world.nodes.len()).filter(knows);
-            match (nodes.find(|&node| self.world.verdict(node).is_clear()), absence.harm) {
-                (Some(node), Some(harm)) => return Err(false_all_clear(node, harm)),
+            let harm = absence.harm.filter(|&(_, set)| self.newest_set() <= set);
+            match (nodes.find(|&node| self.world.verdict(node).is_clear()), harm) {
+                (Some(node), Some((harm, _))) => return Err(false_all_clear(node, harm)),
                 (Some(_), None) => return Ok(true),
                 (None, _) => self.world.run_for(LOOK_EVERY)?,
             }
@@ -109,6 +122,8 @@ impl Story {
     fn do_a_chore(&mut self, absence: &mut Absence) -> Told {
         self.end_faults();
         let mut node = self.world.dice.below(self.world.nodes.len());
+        let set = self.newest_set();
+        let members = Vec::from_iter((0..self.world.nodes.len()).filter(|&it| self.is_member(it)));
         let world = &mut self.world;
         if world.dice.percent(40) {
             let any = world.dice.below(world.nodes.len());
@@ -119,7 +134,7 @@ impl Story {
                 world.stop(Who::Node(node), Stop::PowerLoss);
                 ("host: rebooted a node", false)
             }
-            (1, _) => return self.try_to_drain(node, absence),
+            (1, _) => return self.try_to_drain(node),
             (2, _) => {
                 world.reclaim_after(node, Duration::ZERO);
                 // A node's report is up to a second old.
@@ -145,15 +160,16 @@ impl Story {
         self.world.weather = self.choose_weather();
         self.has_lost_a_disk |= does_harm;
         absence.last = (node, self.world.now);
-        absence.harm = (does_harm && absence.members.contains(&node)).then_some(chore);
+        absence.harm = (does_harm && members.contains(&node)).then_some((chore, set));
+        absence.snapshot.take_if(|(member, _)| does_harm && *member == node);
         Ok(())
     }
 
-    fn try_to_drain(&mut self, node: usize, absence: &Absence) -> Told {
+    fn try_to_drain(&mut self, node: usize) -> Told {
         self.world.report.count("host: drained a node");
         self.world.set_draining(node, true);
         self.world.run_for(HOSTS_PATIENCE)?;
-        if self.world.verdict(node).is_clear() && absence.members.contains(&node) {
+        if self.world.verdict(node).is_clear() && self.is_member(node) {
             return Err(false_all_clear(node, "it is being drained, and still has the journal"));
         }
         self.world.set_draining(node, false);
