@@ -6,7 +6,8 @@
 The next read, scrub or restart took that for damage. The mirror then set every worker's journal aside and took a new address,
 and so did each other mirror that was sent the entry.
 
-**Cause.** Zeros in a cell mean that it has not been erased. The mirror stored what it could not read back.
+**Cause.** Zeros in a cell mean that it has not been erased. The mirror stored what it could not read back. The fuzz target for
+parcels made an exception for just this case, and no longer does.
 
 **Fix.** Such a parcel is rejected, and such a release is ignored.
 

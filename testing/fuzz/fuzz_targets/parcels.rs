@@ -40,8 +40,6 @@ fn read(bytes: &[u8]) {
     for (row, part) in Cells::lay_out(&parcel, &kept, &mut again).rows(2, 0).zip(&parcel.parts) {
         match *part {
             Part::Kept(from) => assert_eq!(row.from, Some(from)),
-            // Zeros mark a cell that has no tombstone.
-            Part::Released(tombstone) if tombstone == [0; 16] => {}
             part => assert_eq!(row.open(&[]), Some(part)),
         }
     }

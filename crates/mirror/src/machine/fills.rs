@@ -61,6 +61,7 @@ impl<D: Disk> Mirror<D> {
         };
         Ok(match (progress, ask) {
             (Progress::Busy, _) => was_asked.then_some(Reply::Busy.into()),
+            (Progress::Outbid(lower, higher), _) => Some(Reply::Outbid(lower, higher).into()),
             (Progress::Failed, _) => Some(Reply::Refused.into()),
             (Progress::Done, Ask::Request(request, _)) => {
                 // The log has been cut since it was filled.

@@ -42,6 +42,7 @@ impl<D: Disk> Mirror<D> {
         request.chain().map_or(Ok(()), |chain| self.learn(worker, chain, now))?;
         let reply = match self.fill_for_worker(worker, request, now) {
             Progress::Busy => Reply::Busy,
+            Progress::Outbid(lower, higher) => Reply::Outbid(lower, higher),
             Progress::Failed => Reply::Refused,
             Progress::Done => self.accept(worker, worker, request, now)?,
         };

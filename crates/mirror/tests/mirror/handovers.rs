@@ -5,7 +5,7 @@ use sealrun_mirror::{Reclaim, Settings, Standing};
 use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope, Hash, Identity, Rng, codec,
-    handover::{Ballot, Chain, Reply, Request, Set, SetId},
+    handover::{Ballot, Chain, Fill, Reply, Request, Set, SetId},
     left::{self, Cover, Item},
     mailbox::Slip,
     mirror::{Answer, Clear, Entry, MirrorState, Position, ToMirror},
@@ -117,6 +117,22 @@ fn a_sealed_member_takes_no_item_until_the_others_have_finished_the_handover() {
     assert_eq!(site.leave(0), left::Answer::Elsewhere);
     site.run(30);
     assert_eq!(site.leave(0), left::Answer::Kept);
+}
+
+#[test]
+fn a_lower_ballot_does_not_undo_a_fill() {
+    let mut site = Site::new(3).with_a_log();
+    let [lower, higher] = [1, 2].map(|nonce| Ballot::above(None, nonce));
+    MEMBERS
+        .into_iter()
+        .for_each(|node| _ = site.request(node, Request::Seal(site.chain(), higher)));
+    let (chain, sources) = (site.chain(), site.set.addresses().collect());
+    let fill = Fill { last: site.state(0).last, term: 1, sources };
+    let under = |ballot| Request::Fill(chain.clone(), ballot, fill.clone());
+    assert_eq!(site.request(0, under(higher)), Reply::Busy);
+    site.run(2);
+    assert_eq!(site.request(0, under(lower)), Reply::Outbid(lower, higher));
+    assert!(matches!(site.request(0, under(higher)), Reply::Receipt(..)));
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub enum Progress {
     Busy,
     Done,
     Failed,
+    /// The log is being filled under the second ballot, or has just been.
+    Outbid(Ballot, Ballot),
 }
 
 /// Where a fill puts what it is sent.
@@ -83,6 +85,11 @@ impl<W> Fills<W> {
     /// Begins the fill, unless it or one under a higher ballot has been begun.
     pub fn want(&mut self, worker: &KeyProof, goal: Goal, waiter: W, now: Duration) -> Progress {
         let (address, forget_at) = (worker.address(), now + KEPT_FOR);
+        let running = self.running.get(&address).map(|it| &it.steps.goal);
+        let other = running.or(self.ended.get(&address).map(|it| &it.0)).and_then(|it| it.ballot);
+        if let Some(higher) = other.filter(|_| other > goal.ballot) {
+            return goal.ballot.map_or(Progress::Busy, |lower| Progress::Outbid(lower, higher));
+        }
         if let Some((_, progress, _)) = self.ended.remove(&address).filter(|it| it.0 == goal) {
             // A failure is told once, and then it may be tried again.
             if progress == Progress::Done {
@@ -94,7 +101,6 @@ impl<W> Fills<W> {
             Some(same) if same.steps.goal == goal => {
                 (same.waiter, same.forget_at) = (waiter, forget_at);
             }
-            Some(other) if other.steps.goal.ballot > goal.ballot => {}
             _ => {
                 let has_begun = goal.ballot.is_some();
                 let (steps, (open, tries, ask_at)) =
