@@ -33,6 +33,8 @@ Only the chosen options were built. The others were rejected by argument.
 - Fills first copied only results. A witness has neither a deleted result nor its tombstone, so a few moves lost every tombstone, and the
   simulator found a `worker recover` that waited for ever. They are copied too. A mirror cannot check one, so a lying source can keep a result
   from a newcomer in that way.
+- The simulator also found a set that was sealed although the two members that lagged had full disks, and two copies of a worker whose
+  fills undid each other for ever. Members now report their room first, and a fill under a lower ballot is refused.
 - The list of disks on which left items relied is gone, since the items now move with the log.
 
 ## Measured

@@ -80,6 +80,10 @@ impl Attempt {
         let silent = self.open.iter().filter(|(_, (_, tries))| *tries >= TRIES);
         for mirror in Vec::from_iter(silent.map(|(&mirror, _)| mirror)) {
             self.give_up_on(mirror);
+            // A round needs every member, so nothing is sealed while one is silent.
+            if let Phase::Preparing(_) = self.phase {
+                self.phase = Phase::Ended(Choice::Blocked);
+            }
         }
         if self.open.is_empty() {
             let phase = mem::replace(&mut self.phase, Phase::Spreading);
@@ -136,6 +140,9 @@ impl Attempt {
     }
 
     fn seal(&mut self, proposal: Box<Proposal>) -> Phase {
+        if !proposal.can_succeed() {
+            return Phase::Ended(Choice::Blocked);
+        }
         let ballot = Ballot::above(proposal.sealed, self.nonce);
         let round = Round::of_member(proposal.plan.clone(), ballot);
         self.go_on(proposal, round.into())
@@ -166,8 +173,10 @@ impl Attempt {
         // A move for balance waits for the best newcomer.
         let is_optional = matches!(&self.phase, Phase::Preparing(it) if it.is_optional());
         self.unfit.extend((is_newcomer && !is_optional).then_some(mirror));
-        if is_newcomer || matches!(self.phase, Phase::Probing(_) | Phase::Preparing(_)) {
+        if is_newcomer || matches!(self.phase, Phase::Probing(_)) {
             self.phase = Phase::Ended(Choice::Blocked);
+        } else if let Phase::Preparing(proposal) = &mut self.phase {
+            proposal.takers.retain(|&taker| taker != mirror);
         }
     }
 

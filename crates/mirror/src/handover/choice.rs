@@ -7,6 +7,7 @@ use sealrun_protocol::{
     handover::{Ballot, Chain, Fill},
     placement::{Health, REPLICATION_FACTOR, Ranking, Reason},
     policy::Seat,
+    quorum,
 };
 use std::{collections::BTreeMap, time::Duration};
 
@@ -31,7 +32,7 @@ pub struct Proposal {
     pub plan: Plan,
     /// The highest ballot that a member has promised.
     pub sealed: Option<Ballot>,
-    /// Those of the new seats that are not lost.
+    /// Those of the new seats that are not lost, and have room.
     pub takers: Vec<Address>,
     /// `None` if there is no bulk to copy.
     pub preparation: Option<Preparation>,
@@ -49,6 +50,10 @@ pub enum Choice {
 }
 
 impl Proposal {
+    pub fn can_succeed(&self) -> bool {
+        self.takers.len() >= quorum::size(self.plan.seats.len())
+    }
+
     pub fn is_optional(&self) -> bool {
         self.preparation.as_ref().is_some_and(|it| it.optional_bytes.is_some())
     }
@@ -125,7 +130,9 @@ impl Case {
         let set = self.chain.newest();
         let (seats, reason) = better.unzip();
         let seats = seats.unwrap_or_else(|| set.seats.clone());
-        let is_taker = |mirror: &Address| !set.names(*mirror) || statuses.contains_key(mirror);
+        let sealed = statuses.values().filter_map(|it| it.tenure.sealed).max();
+        let may_fill = |member: &Status| sealed.is_some() || has_room(member, voters);
+        let is_taker = |at: &Address| !set.names(*at) || statuses.get(at).is_some_and(may_fill);
         let takers = seats.iter().map(|seat| seat.0).filter(is_taker).collect();
         let ends = || voters.values().map(|it| it.holding.last);
         let (worst, best) = (ends().min().unwrap_or_default(), ends().max().unwrap_or_default());
@@ -139,7 +146,7 @@ impl Case {
         let results_from = if stays { worst.seq.saturating_add(1) } else { 0 };
         Proposal {
             plan: Plan { chain: self.chain.clone(), voters: sources, seats },
-            sealed: statuses.values().filter_map(|it| it.tenure.sealed).max(),
+            sealed,
             takers,
             preparation,
             terms: Terms { results_from, institute: self.institute.clone() },
@@ -183,6 +190,14 @@ impl Case {
     fn whereabouts(&self, seat: &Seat, pool: &Pool) -> Whereabouts {
         if self.chain.newest().is_labs() { Whereabouts::Up } else { pool.whereabouts(seat) }
     }
+}
+
+/// At worst, a member that differs from the others must copy all that they have.
+fn has_room(member: &Status, voters: &Statuses) -> bool {
+    let ahead = voters.values().filter(|it| it.holding.last > member.holding.last);
+    let log = ahead.map(|it| it.load.log).max().unwrap_or(0);
+    let others = voters.values().filter(|it| it.load.items_digest != member.load.items_digest);
+    others.map(|it| it.load.items).fold(log, u64::saturating_add) <= member.load.room
 }
 
 fn rest_of_patience(silent_for: Duration) -> Option<Duration> {

@@ -137,6 +137,22 @@ pub struct Status {
     /// The host may have given its node up, and the worker begun another history without it.
     #[n(9)]
     pub may_be_forgotten: bool,
+    #[n(10)]
+    pub load: Load,
+}
+
+/// What a fill would have to bring to a mirror, and whether that fits. All in bytes.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct Load {
+    #[n(0)]
+    pub log: u64,
+    #[n(1)]
+    pub items: u64,
+    #[n(2)]
+    pub room: u64,
+    /// Of the left items' IDs.
+    #[n(3)]
+    pub items_digest: Hash,
 }
 
 /// The part of a log that can be copied.

@@ -3,13 +3,13 @@
 use super::Mirror;
 use crate::{
     Error,
-    handover::{ABSENT_AFTER, Ask, Body, Case, Message, Status, Tell},
+    handover::{ABSENT_AFTER, Ask, Body, Case, Load, Message, Status, Tell},
     left::Left,
     store::{Change, Record},
     survey,
 };
 use sealrun_protocol::{
-    Address, Now,
+    Address, Hash, Now, codec,
     handover::{Chain, Reply, Request},
     route::{LinkCommand, LinkEvent},
 };
@@ -127,6 +127,7 @@ impl<D: Disk> Mirror<D> {
             Ask::Status(_) => Tell::Status(Status {
                 can_be_copied: self.first_vouched(worker)?.is_some(),
                 is_superseded: self.held_policy(worker)?.is_some_and(|(it, _)| it.set > about),
+                load: self.load(worker),
                 ..self.status(worker, now)
             }),
             Ask::Read(_, topic) => self.serve_fill(from, worker, topic)?,
@@ -163,6 +164,15 @@ impl<D: Disk> Mirror<D> {
             may_be_forgotten: !self.trust.is_good(),
             is_proposing: self.steward.is_proposing(worker),
             ..Status::default()
+        }
+    }
+
+    fn load(&self, worker: Address) -> Load {
+        Load {
+            log: self.store.worker(&worker).map_or(0, |log| log.used_bytes()),
+            items: self.left.bytes(worker),
+            room: self.space.room_for_fill(&self.store, &worker),
+            items_digest: Hash::of(&codec::encode(&self.left.all_ids(worker))),
         }
     }
 

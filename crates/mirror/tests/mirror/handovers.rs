@@ -156,6 +156,23 @@ fn nothing_is_sealed_for_a_newcomer_that_has_no_room() {
 }
 
 #[test]
+fn nothing_is_sealed_unless_most_members_have_room_for_what_they_lack() {
+    for (full, restored) in [(1, None), (2, REBOOTED)] {
+        let mut site = Site::new(3);
+        let log = site.grow(&Log::default(), 1, 20);
+        for node in 1..=full {
+            site.rigs[node] =
+                Rig::seeded(Settings { quota_bytes: 2000, ..small() }, node as u64 + 1);
+        }
+        site.give(0, &log, 1..=20, true);
+        [1, 2].into_iter().for_each(|node| site.give(node, &log, 1..=1, true));
+        site.rigs[0].mirror.set_restore(REBOOTED);
+        site.run(60);
+        assert!(site.is_open_member(0) && site.state(0).restored == restored);
+    }
+}
+
+#[test]
 fn a_spare_with_a_longer_log_of_another_history_does_not_pass_for_filled() {
     let mut site = Site::new(4).with_a_log();
     let (log, foreign) = (site.read(0), site.grow(&Log::default(), 2, 9));
