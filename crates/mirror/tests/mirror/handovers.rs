@@ -5,7 +5,7 @@ use sealrun_mirror::{Reclaim, Settings, Standing};
 use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope, Hash, Identity, Rng, codec,
-    handover::{Ballot, Chain, Reply, Request, Set, SetId},
+    handover::{Ballot, Chain, Fill, Reply, Request, Set, SetId},
     left::{self, Cover, Item},
     mailbox::Slip,
     mirror::{Answer, Clear, Entry, MirrorState, Position, ToMirror},
@@ -120,6 +120,22 @@ fn a_sealed_member_takes_no_item_until_the_others_have_finished_the_handover() {
 }
 
 #[test]
+fn a_lower_ballot_does_not_undo_a_fill() {
+    let mut site = Site::new(3).with_a_log();
+    let [lower, higher] = [1, 2].map(|nonce| Ballot::above(None, nonce));
+    MEMBERS
+        .into_iter()
+        .for_each(|node| _ = site.request(node, Request::Seal(site.chain(), higher)));
+    let (chain, sources) = (site.chain(), site.set.addresses().collect());
+    let fill = Fill { last: site.state(0).last, term: 1, sources };
+    let under = |ballot| Request::Fill(chain.clone(), ballot, fill.clone());
+    assert_eq!(site.request(0, under(higher)), Reply::Busy);
+    site.run(2);
+    assert_eq!(site.request(0, under(lower)), Reply::Outbid(lower, higher));
+    assert!(matches!(site.request(0, under(higher)), Reply::Receipt(..)));
+}
+
+#[test]
 fn a_draining_mirror_drops_its_copy_once_the_new_set_has_it() {
     let mut site = Site::new(4).with_a_log();
     let log = site.read(0);
@@ -137,6 +153,23 @@ fn nothing_is_sealed_for_a_newcomer_that_has_no_room() {
     site.draining = Some(0);
     site.run(120);
     assert_eq!(site.state(0).tenure.map(|it| (it.set, it.sealed)), Some((site.set.id, None)));
+}
+
+#[test]
+fn nothing_is_sealed_unless_most_members_have_room_for_what_they_lack() {
+    for (full, restored) in [(1, None), (2, REBOOTED)] {
+        let mut site = Site::new(3);
+        let log = site.grow(&Log::default(), 1, 20);
+        for node in 1..=full {
+            site.rigs[node] =
+                Rig::seeded(Settings { quota_bytes: 2000, ..small() }, node as u64 + 1);
+        }
+        site.give(0, &log, 1..=20, true);
+        [1, 2].into_iter().for_each(|node| site.give(node, &log, 1..=1, true));
+        site.rigs[0].mirror.set_restore(REBOOTED);
+        site.run(60);
+        assert!(site.is_open_member(0) && site.state(0).restored == restored);
+    }
 }
 
 #[test]
