@@ -242,7 +242,9 @@ fn a_left_job_and_its_inputs_are_copied_again_and_still_expire() -> Told {
         story.world.nodes[0].deaf_until = Duration::ZERO;
         story.world.swap_mirror_disk(1, &FakeDisk::new());
         story.world.run_for(Duration::from_secs(15))?;
-        assert_eq!(held(&story, 0), held(&story, 2));
+        let mut copies = [0, 1, 2].map(|node| held(&story, node));
+        copies.sort_unstable();
+        assert!(copies[0].0 == copies[2].0 && copies[1] == (copies[2].0, 5), "{copies:?}");
         story.world.leap(4 * DAY);
         story.world.run_for(Duration::from_secs(15))?;
         assert_eq!(story.left_bytes(), None);

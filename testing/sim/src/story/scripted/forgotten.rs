@@ -70,6 +70,8 @@ fn mirrors_that_were_declared_dead_serve_no_outcome() -> Result<(), Violation> {
     }
     world.run_for(30 * SECOND)?;
     world.switch_off(WORKER);
+    // A handover would give them the new history, which they may serve.
+    world.mail.hold(|_| true);
     [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
     assert!(!story.are_replaced_outcomes_served()?);
     Ok(())

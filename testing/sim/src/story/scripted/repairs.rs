@@ -162,9 +162,16 @@ fn no_disk_may_go_while_one_holder_and_the_witness_alone_are_level() -> Result<(
         story.leave_small_results(3)?;
         story.wait_for(Story::lagging_mirrors)?;
         story.world.switch_off(WORKER);
+        story.world.mail.hold(|_| true);
         story.world.swap_mirror_disk(node, &snapshot);
         story.world.run_for(30 * SECOND)?;
+        assert!(story.withheld_all_clear().is_some());
+        // Only the logs themselves are then left to go by.
+        story.world.vouch(node);
+        story.world.run_for(30 * SECOND)?;
         assert_eq!(story.withheld_all_clear().is_some(), is_a_holder);
+        story.world.release_mail();
+        story.wait_for(Story::withheld_all_clear)?;
     }
     Ok(())
 }
