@@ -23,7 +23,6 @@ pub struct Message {
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
-#[expect(clippy::large_enum_variant, reason = "its envelope boxes it")]
 pub enum Body {
     #[n(0)]
     Ask(#[n(0)] Ask),
