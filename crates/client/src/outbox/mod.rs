@@ -132,7 +132,7 @@ impl Outbox {
 
     /// If descriptors are too short to tell, a writer that was alone goes on.
     fn changes(&mut self) -> Result<Option<Changes>> {
-        match self.survey.changes(&self.name) {
+        match self.survey.changes(&self.name, self.parked.is_some()) {
             Err(Error::Io { cause, .. })
                 if sealrun_storage::os::lacks_descriptors(&cause) && self.survey.is_alone() =>
             {

@@ -60,7 +60,9 @@ impl Survey {
         self.covered.is_some() && self.watched.is_empty()
     }
 
-    pub fn changes(&mut self, active: &Name) -> Result<Option<Changes>> {
+    /// Unless the process `has_parked` rows in memory, they will come from the manifest. A tool may have
+    /// put an older one back, so only what that covers then counts as merged.
+    pub fn changes(&mut self, active: &Name, has_parked: bool) -> Result<Option<Changes>> {
         let dir = &*self.dir;
         let stamp = dir.stamp().at(dir.path())?;
         let is_as = |covered: &Covered, name: &Name| {
@@ -74,7 +76,7 @@ impl Survey {
         }
         let files = dir.names().at(dir.path())?;
         let (mut names, writers) = (Name::among(&files), manifest::writers(&files));
-        let known = self.covered.clone().filter(|_| writers.contains(&self.writer));
+        let known = self.covered.clone().filter(|_| has_parked && writers.contains(&self.writer));
         let own = known.or_else(|| Some(Manifest::load(dir, self.writer)?.merged(&names)));
         let (mut covered, parked) = own.map(|own| (own, None)).unwrap_or_else(|| {
             let base = self.manifests(&writers).into_iter().find_map(|(writer, manifest)| {
