@@ -222,7 +222,15 @@ impl Catalog {
 
     /// How many more bytes this worker could store now.
     pub fn room(&mut self, worker: Address, now: Duration) -> u64 {
-        if self.over_quota.contains(&worker) { 0 } else { self.room_for_repairs(worker, now) }
+        self.room_with(worker, 0, now)
+    }
+
+    /// The same with an overdraft. Only the worker can tell inputs from results, so its word counts,
+    /// up to the quota again.
+    pub fn room_with(&mut self, worker: Address, overdraft: u64, now: Duration) -> u64 {
+        let used = self.used_by(worker);
+        let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
+        quota.saturating_add(overdraft.min(quota)).saturating_sub(used).min(self.spare_bytes(now))
     }
 
     pub fn room_for_repairs(&mut self, worker: Address, now: Duration) -> u64 {
@@ -268,8 +276,8 @@ impl Catalog {
             return true;
         }
         let (is_repair, charge) = (self.repairs.contains(&key), if take { needed } else { 0 });
-        let room =
-            if is_repair { self.room_for_repairs(worker, now) } else { self.room(worker, now) };
+        let room = self.room_with(worker, bytes(item.overdraft.unwrap_or(0)), now);
+        let room = if is_repair { self.room_for_repairs(worker, now).max(room) } else { room };
         let fits = (!is_tray(&worker) || self.is_named(key, item.count))
             && needed <= room
             && self.worker_of(worker).is_some_and(|it| self.gate.admits(it, charge) || is_repair);

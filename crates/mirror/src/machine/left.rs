@@ -100,18 +100,15 @@ impl<D: Disk> Mirror<D> {
         now: Now,
     ) -> Result<Answer, Error> {
         let worker = item.cover.worker;
+        let own = self.rules_for(worker, &policy.rules, item.user.address())?;
         // The next set gets only the items that came before the seal.
         if !policy.names(self.identity.address()) || self.is_sealed_in(worker, policy) {
             return Ok(Answer::Elsewhere);
-        } else if policy.rules.readers.clearance(item.user.address()).is_none() {
+        } else if own.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);
         } else if item.cover.epoch.zip(policy.rules.epoch).is_some_and(|(its, own)| its != own) {
             return Ok(Answer::OtherEpoch);
-        } else if item
-            .cover
-            .grant
-            .is_some_and(|it| policy.rules.has_replaced(item.user.address(), it))
-        {
+        } else if item.cover.grant.is_some_and(|it| own.has_replaced(item.user.address(), it)) {
             return Ok(Answer::OtherGrant);
         } else if self.left.has(worker, item.id()) {
             return Ok(Answer::Kept);
