@@ -37,6 +37,8 @@ Only the chosen options were built. The others were rejected by argument.
   fills undid each other for ever. Members now report their room first, and a fill under a lower ballot is refused.
 - The list of disks on which left items relied is gone, since the items now move with the log.
 
+A survey makes a quorum's copies and no more. So an uncollected result loses its spare third copy in a move, until its worker runs again.
+
 ## Measured
 
 `bench/chores.py` times each chore from the node's start until every node gives the all-clear. It ran three nodes on one 32-core machine,

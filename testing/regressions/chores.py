@@ -1,5 +1,6 @@
 """A host's chores, each done by the hosting guide, while the labs' workers stay off."""
 
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from reboots import *
@@ -39,6 +40,14 @@ def each(function, items):
 
 def nodes(rig):
     return [node for node in range(len(rig.ports)) if f"relay{node}" in rig.processes]
+
+
+def metric(port, name):
+    """`None` if nothing answers on that port."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError):
+        lines = opener.open(f"http://127.0.0.1:{port}/metrics").read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"sealrun_{name} "))
 
 
 def status(rig, node):

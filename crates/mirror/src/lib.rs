@@ -71,6 +71,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     pub workers: u64,
+    /// Those whose journals have yet to be shown current, after a reboot or a restore.
+    pub doubted_workers: u64,
     pub entries: u64,
     /// The size of the entries that are still needed.
     pub live_bytes: u64,

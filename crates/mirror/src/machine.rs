@@ -288,8 +288,10 @@ impl<D: Disk> Mirror<D> {
         let is_journal = |(address, log): &(&Address, &Worker)| {
             log.bytes > 0 && !registers::is_register(log) && !is_tray(address)
         };
+        let journals = || index.workers.iter().filter(is_journal);
         Stats {
-            workers: index.workers.iter().filter(is_journal).count() as u64,
+            workers: journals().count() as u64,
+            doubted_workers: journals().filter(|it| it.1.is_in_doubt(self.restore)).count() as u64,
             has_vote: self.registers.has_vote(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),

@@ -1,14 +1,6 @@
 """A node is drained while an institute is over its quota, and its worker is off."""
 
-import urllib.request
-
 from chores import *
-
-
-def metric(rig, node, name):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    lines = opener.open(rig.urls[node].replace("ws", "http", 1) + "/metrics").read().decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"sealrun_{name} "))
 
 
 def case_the_data_moves_and_is_charged_where_it_lies():
@@ -16,10 +8,10 @@ def case_the_data_moves_and_is_charged_where_it_lies():
         work_and_switch_off(rig)
         if not CONTROL:
             rig.cli("relay", "token", "quota", "--dir", rig.dir / "relay0", "ox", "--storage", "1KiB")
-        fullest = max(nodes(rig), key=lambda node: metric(rig, node, "mirror_blob_bytes"))
+        fullest = max(nodes(rig), key=lambda node: metric(rig.ports[node], "mirror_blob_bytes"))
         add_node(rig)
         rig.cli("relay", "drain", "--dir", rig.dir / f"relay{fullest}", "--wait", "120s")
-        stored = lambda node: metric(rig, node, 'institute_stored_bytes{institute="ox"}')
+        stored = lambda node: metric(rig.ports[node], 'institute_stored_bytes{institute="ox"}')
         until(lambda: stored(3) > 0, "the new node's account", 60)
         until(lambda: stored(fullest) == 0, "the drained node's room", 180)
         rig.off(f"relay{fullest}"), check_results(rig)

@@ -169,6 +169,7 @@ fn register_mirror(mirror: &sealrun_mirror::Handle, registry: &mut Registry) {
     let (stats, disk) = (mirror.stats(), mirror.occupancy());
     for (name, help, value) in [
         ("workers", "Workers whose journals are here", stats.workers),
+        ("doubted_workers", "Those not yet shown current after a reboot", stats.doubted_workers),
         ("entries", "Journal entries", stats.entries),
         ("live_bytes", "Entries that are still needed", stats.live_bytes),
         ("disk_bytes", "The store's files", stats.disk_bytes),
