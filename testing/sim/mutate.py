@@ -3,6 +3,7 @@
 
 Applies each mutant of mutants/*.toml to a scratch copy of the source under target/, and prints the
 first seed at which a promise breaks. A mutant that names a scripted `story` must fail that instead.
+One with `seeds = [FIRST, STEP]` is tried only on those, which tell one kind of story.
 Exits with 1 if a mutant survives, or no longer applies.
 """
 
@@ -58,14 +59,15 @@ def passes_unmutated(seed: int) -> bool:
     return subprocess.run([UNMUTATED, f"--from={seed}", "--seeds=1"], capture_output=True).returncode == 0
 
 
-def hunt(seeds: int, threads: int) -> str | None:
+def hunt(seeds: int, threads: int, start: int = 0, step: int = 1) -> str | None:
     """Returns the lowest seed that breaks a promise only with the mutant, and how."""
     if not (simulator := build()):
         return None
     first = 0
     while first < seeds:
         count = min(max(first, 50), LARGEST_BATCH, seeds - first)
-        flags = [f"--from={first}", f"--seeds={count}", f"--max-failures={count}", f"--threads={threads}"]
+        flags = [f"--from={start + first * step}", f"--step={step}", f"--seeds={count}"]
+        flags += [f"--max-failures={count}", f"--threads={threads}"]
         ran = subprocess.run([simulator, *flags], capture_output=True, text=True)
         for seed, how in sorted((int(seed), how) for seed, how in BROKEN_PROMISE.findall(ran.stdout)):
             if passes_unmutated(seed):
@@ -117,7 +119,7 @@ def main() -> int:
         originals = {file: (SCRATCH / file).read_text() for file, _, _ in edits}
         apply(edits)
         story = mutants[name].get("story")
-        caught = tell(story) if story else hunt(args.seeds, args.threads)
+        caught = tell(story) if story else hunt(args.seeds, args.threads, *mutants[name].get("seeds", []))
         for file, text in originals.items():
             (SCRATCH / file).write_text(text)
         verdict = caught or "SURVIVED " + (story or f"{args.seeds} seeds")
