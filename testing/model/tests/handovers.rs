@@ -203,12 +203,12 @@ mod large {
         only_the_flaws_fail(ONE_HISTORY, &[TermNotCopied], scenario);
     }
 
-    /// A limit: the restored member may be the only one that both ballots have heard.
+    /// The restored member may be the only one that both ballots have heard.
     #[test]
     #[ignore = "large"]
-    fn a_leader_that_does_so_twice_must_remember_its_first_offer() {
-        let steps = violation(trusting(2, Scenario { starts: 1, ..rivals() }), ONE_SUCCESSOR);
-        println!("{:?}", steps.expect("the model's leader forgets it"));
+    fn a_leader_that_does_so_twice_must_outbid_itself() {
+        let scenario = Scenario { starts: 1, first_sends_nothing: true, ballots: 3, ..rivals() };
+        only_the_flaws_fail(ONE_SUCCESSOR, &[LeaderForgetsBallot], trusting(2, scenario));
     }
 
     #[test]

@@ -119,6 +119,8 @@ pub enum Flaw {
     PoolShrinks,
     /// A leader that counts members that doubt fills the new set without its own log.
     LeaderOffersNoLog,
+    /// Such a leader bids only above what its present voters have promised.
+    LeaderForgetsBallot,
     /// A proposer offers its own set, whatever its quorum has signed.
     NoAdoption,
     /// There are no ballots, and a member signs for one set only.

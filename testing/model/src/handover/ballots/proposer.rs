@@ -114,6 +114,12 @@ impl World {
                 self.proposers.iter().filter(|it| it.is_worker).count() < rules.trusting_ballots,
             )?;
             log = Some(self.leaders_log(set)?);
+            // Each of a leader's rounds ends the one before it, and outbids that.
+            for (earlier, it) in (0..).zip(&mut self.proposers).filter(|(_, it)| it.is_worker) {
+                require(earlier < ballot || rules.has(Flaw::LeaderForgetsBallot))?;
+                require(it.phase != Phase::Certified)?;
+                it.has_ended = true;
+            }
         }
         let is_mirror = !is_worker && rules.proposers != Proposers::Anybody;
         *self.proposer(ballot) = Proposer {
