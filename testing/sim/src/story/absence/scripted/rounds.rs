@@ -2,11 +2,36 @@
 
 use super::*;
 use crate::world::{Stop, Taken};
-use sealrun_protocol::{mailbox::Name, message::ClientMessage};
+use sealrun_mirror::wire::{Ask, Message};
+use sealrun_protocol::{
+    handover::{Ballot, Request},
+    mailbox::Name,
+    message::ClientMessage,
+};
 use sealrun_worker::Command;
 
+/// Its proposer took the worker for absent, and was slow.
 #[test]
-fn a_worker_commits_nothing_in_a_sealed_set_and_finishes_its_handover() -> Told {
+fn a_running_worker_commits_nothing_in_a_set_that_is_sealed_under_it() -> Told {
+    let (mut it, members @ [a, ..]) = Absence::settled(0, 3)?;
+    let (sealed, world) = (it.set(), it.world());
+    let chain = world.chain(a).expect("it is a member").clone();
+    let seal = Ask::Request(Request::Seal(chain, Ballot::above(None, 0)), Default::default());
+    let message = Message::ask(world.worker.address(), 0, seal);
+    members.into_iter().for_each(|to| world.forge(a, to, message.clone()));
+    world.run_for(SECOND / 50)?;
+    world.command_to_confirm(0, Command::Pause { task: None });
+    let give_up_at = world.now + A_WHILE;
+    while !world.access.is_answered {
+        require(world.now < give_up_at, Promise::Progress, "the set stays sealed")?;
+        world.run_through_event_at(WORKER)?;
+    }
+    require(it.set() > sealed, Promise::P6, "a sealed set has confirmed a command")?;
+    it.finish()
+}
+
+#[test]
+fn a_worker_that_returns_to_a_sealed_set_finishes_its_handover() -> Told {
     for is_suspended in [false, true] {
         let (mut it, [a, _, c]) = Absence::settled(0, 4)?;
         let sealed = it.set();
