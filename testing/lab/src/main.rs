@@ -73,6 +73,10 @@ enum Scenario {
     Bench(scenario::bench::Options),
     /// Kills nodes, workers and clients under load, behind an unreliable relay.
     Chaos(scenario::chaos::Options),
+    /// With every worker off, replaces every disk and node, grows, shrinks and loses a zone.
+    Chores(scenario::chores::Options),
+    /// Times the filling of a new disk with absent workers' results, and live jobs meanwhile.
+    Repair(scenario::repair::Options),
     /// Rolls back, wipes, clones, kills and freezes disks and machines, one at a time.
     Disks(scenario::disks::Options),
     /// F1: ends an outage with every queued request at once, amid crashes.
@@ -117,6 +121,8 @@ impl Scenario {
         match self {
             Self::Bench(options) => scenario::bench::run(stage, options).await,
             Self::Chaos(options) => scenario::chaos::run(stage, options).await,
+            Self::Chores(options) => scenario::chores::run(stage, options).await,
+            Self::Repair(options) => scenario::repair::run(stage, options).await,
             Self::Disks(options) => scenario::disks::run(stage, options).await,
             Self::Flood(options) => scenario::flood::run(stage, options).await,
             Self::Replay(options) => scenario::replay::run(stage, options).await,

@@ -83,6 +83,19 @@ fn promises_hold_when_nodes_come_and_go() {
 }
 
 #[test]
+#[ignore = "slow"]
+fn promises_hold_through_chores_while_every_worker_is_off() {
+    pass("chores --workers 3 --jobs 30 --most-nodes 4");
+}
+
+#[test]
+#[ignore = "slow"]
+fn the_filling_of_a_new_disk_is_timed() {
+    let verdict = pass("repair --mb 24 --result-mb 2 --workers 3 --rate 10 --untimed");
+    assert!(verdict["copied_mb"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
 fn a_flood_drains() {
     pass(
         "flood --jobs 3000 --workers 8 --users 40 --drivers 3 --history 500 --outage-s 1 --untimed",

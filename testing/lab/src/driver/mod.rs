@@ -51,6 +51,8 @@ pub enum Order {
     Submit(Vec<Job>),
     /// Sends every job that has been submitted to this process again, and collects its result anew.
     Retry,
+    /// Downloads again the large results of those up to this number, which needs no worker.
+    FetchBefore(usize),
     Report,
 }
 
@@ -137,6 +139,7 @@ impl Driver {
             }
             Order::Submit(jobs) => self.submit(jobs).await?,
             Order::Retry => self.users.values().for_each(User::retry_all),
+            Order::FetchBefore(end) => self.users.values().for_each(|user| user.fetch_before(end)),
             Order::Report => {}
         }
         Ok(())

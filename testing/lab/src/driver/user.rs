@@ -89,6 +89,23 @@ impl User {
         }
     }
 
+    pub fn fetch_before(self: &Arc<Self>, end: usize) {
+        let jobs = self.witness.memory().jobs.clone();
+        for (id, job) in
+            jobs.into_iter().filter(|(_, job)| job.number < end && job.file_bytes() > 0)
+        {
+            self.witness.instruments.open.fetch_add(1, Relaxed);
+            self.witness.record(&job, Event::Retry);
+            let user = self.clone();
+            tokio::spawn(async move { user.witness.close(&job, user.fetch(id, &job).await) });
+        }
+    }
+
+    async fn fetch(&self, id: JobId, job: &Job) -> Result<End> {
+        let end = end_of(&self.client.wait(id).await?).context("a job that had ended is open")?;
+        self.collect(id, job, end).await
+    }
+
     async fn follow(self: &Arc<Self>, ids: &[JobId]) -> Result<()> {
         let mut updates = self.client.updates(ids).await?;
         let mut receipts = HashSet::new();
@@ -98,9 +115,7 @@ impl User {
             if let Some(digest) = view.receipt_digest.filter(|_| receipts.insert(job.number)) {
                 self.witness.record(&job, Event::Receipt { digest: digest.to_string() });
             }
-            let Some(state) = final_state(view.state) else { continue };
-            let digest = view.outcome_digest.map(|digest| digest.to_string());
-            let end = End { state, started: view.started, digest, output: None };
+            let Some(end) = end_of(&view) else { continue };
             if job.file_bytes() == 0 {
                 self.witness.close(&job, self.collect(view.request, &job, end).await);
             } else {
@@ -281,6 +296,11 @@ fn outcome_state(state: job::State) -> State {
         job::State::Cancelled => State::Cancelled,
         job::State::Interrupted => State::Interrupted,
     }
+}
+
+fn end_of(view: &sealrun_client::Job) -> Option<End> {
+    let digest = view.outcome_digest.map(|digest| digest.to_string());
+    Some(End { state: final_state(view.state)?, started: view.started, digest, output: None })
 }
 
 fn final_state(state: JobState) -> Option<State> {

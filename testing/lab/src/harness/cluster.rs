@@ -1,5 +1,6 @@
 //! Relay nodes, a proxy in front of each if faults are wanted, and workers, all on loopback.
 
+mod chores;
 mod proxies;
 mod workers;
 
@@ -15,6 +16,7 @@ use sealrun_link::LinkConfig;
 use serde_json::json;
 use std::{
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -24,6 +26,10 @@ const WATCHED_AT_ONCE: usize = 64;
 #[derive(Clone)]
 pub struct Shape {
     pub nodes: usize,
+    /// Parties know where so many later nodes will be, as they would through a stable name.
+    pub spare_nodes: usize,
+    /// The nodes are dealt out to so many zones, unless this is 0.
+    pub zones: usize,
     /// The URLs of further nodes, which somebody else runs.
     pub outside: Vec<String>,
     /// The authority that signed their certificates.
@@ -52,14 +58,18 @@ pub struct Cluster {
     hosts: Vec<Daemon>,
     proxies: Vec<Process>,
     shape: Shape,
-    /// What clients and workers are given. Nodes that are added later are not among them.
+    /// What clients and workers are given.
     urls: Vec<String>,
+    /// For each spare node that is yet to be added, its address and its proxy's.
+    spare_ports: Vec<[SocketAddr; 2]>,
 }
 
 impl Default for Shape {
     fn default() -> Self {
         Self {
             nodes: 3,
+            spare_nodes: 0,
+            zones: 0,
             outside: Vec::new(),
             ca: None,
             workers: 4,
@@ -88,6 +98,7 @@ impl Cluster {
             proxies: Vec::new(),
             shape,
             urls: Vec::new(),
+            spare_ports: Vec::new(),
         };
         fs::create_dir(cluster.dir.join("servers"))?;
         fs::write(cluster.counter(), "")?;
@@ -97,6 +108,13 @@ impl Cluster {
         cluster.add_nodes(cluster.shape.nodes).await?;
         cluster.urls = cluster.nodes.iter().map(Node::url).collect();
         cluster.urls.extend(cluster.shape.outside.clone());
+        for _ in 0..cluster.shape.spare_nodes {
+            let ports = reserve_pair()?;
+            cluster
+                .urls
+                .push(format!("ws://{}", ports[usize::from(cluster.shape.faults.is_some())]));
+            cluster.spare_ports.push(ports);
+        }
         let owner = Home::create(&cluster.owner_home(), cluster.relay_settings())?;
         cluster.workers = in_parallel(cluster.shape.workers, |it| cluster.make_worker(it, &owner))?;
         if let Some(hosting) = cluster.shape.hosting {
@@ -111,19 +129,21 @@ impl Cluster {
     /// Starts more nodes. Each is told of all the others, but the old ones are told nothing.
     pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
         let first = self.nodes.len();
-        let mut ports = (0..2 * count).map(|_| reserve_port()).collect::<Result<Vec<_>>>()?;
-        let proxy_ports = ports.split_off(count);
-        let all: Vec<_> = self.nodes.iter().map(|node| node.address).chain(ports).collect();
-        for (index, proxy_port) in (first..).zip(proxy_ports) {
-            let address = all[index];
+        let ports = (0..count).map(|_| self.spare_ports.pop().map_or_else(reserve_pair, Ok));
+        let ports = ports.collect::<Result<Vec<_>>>()?;
+        let old = self.nodes.iter().filter(|node| !node.is_retired).map(|node| node.address);
+        let all: Vec<_> = old.chain(ports.iter().map(|pair| pair[0])).collect();
+        for (index, [address, proxy_port]) in (first..).zip(ports) {
             let mut arguments = vec!["relay".into(), format!("--listen={address}").into()];
             let peers = all.iter().filter(|&&peer| peer != address);
             arguments.extend(peers.map(|peer| format!("--peer=ws://{peer}").into()));
+            let zone = index.checked_rem(self.shape.zones);
+            arguments.extend(zone.map(|zone| format!("--zone=zone{zone}").into()));
             let dir = self.dir.join(format!("servers/node{index}"));
             let mut daemon = Daemon::new(&self.relay_programs(), dir, arguments);
             daemon.start()?;
             let front = self.start_proxies(proxy_port, address)?;
-            self.nodes.push(Node { daemon, address, front });
+            self.nodes.push(Node { daemon, address, front, is_retired: false });
         }
         for node in &mut self.nodes[first..] {
             node.until_listening().await?;
@@ -222,8 +242,8 @@ impl Cluster {
         .map(|bytes| bytes.unwrap_or(0) >> 20)
     }
 
-    /// Runs `sealrun ARGUMENTS --dir DIR` as the workers' owner.
-    async fn command(&self, arguments: &[&str], dir: &Path) -> Result<()> {
+    /// Runs `sealrun ARGUMENTS --dir DIR` as the workers' owner, and returns what it prints.
+    async fn command(&self, arguments: &[&str], dir: &Path) -> Result<Vec<u8>> {
         let mut command = self.programs.tied(&self.programs.sealrun, &[]);
         command.args(arguments).arg("--dir").arg(dir).env("SEALRUN_HOME", self.owner_home());
         let output = tokio::time::timeout(PATIENCE, command.output()).await;
@@ -233,12 +253,12 @@ impl Cluster {
             "{arguments:?}: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(())
+        Ok(output.stdout)
     }
 
     fn daemons(&mut self) -> impl Iterator<Item = &mut Daemon> {
         let own = self.own_processes();
-        let nodes = self.nodes.iter_mut().map(|node| &mut node.daemon);
+        let nodes = self.nodes.iter_mut().filter(|it| !it.is_retired).map(|it| &mut it.daemon);
         let workers = self.workers[..own].iter_mut().map(|worker| &mut worker.daemon);
         nodes.chain(workers).chain(&mut self.hosts)
     }
@@ -255,4 +275,8 @@ impl Cluster {
     fn owner_home(&self) -> PathBuf {
         self.dir.join("owner")
     }
+}
+
+fn reserve_pair() -> Result<[SocketAddr; 2]> {
+    Ok([reserve_port()?, reserve_port()?])
 }

@@ -150,6 +150,11 @@ impl Crowd {
         self.order(std::iter::repeat_with(|| Order::Retry)).await.map(drop)
     }
 
+    /// Has the large results of the jobs before this one downloaded again.
+    pub async fn fetch_before(&mut self, end: usize) -> Result<()> {
+        self.order(std::iter::repeat_with(|| Order::FetchBefore(end))).await.map(drop)
+    }
+
     pub async fn report(&mut self) -> Result<Report> {
         self.order(std::iter::repeat_with(|| Order::Report)).await
     }

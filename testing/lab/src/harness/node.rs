@@ -14,6 +14,8 @@ pub struct Node {
     pub address: SocketAddr,
     /// Where its proxies listen, or its own address if it has none.
     pub(super) front: SocketAddr,
+    /// It has been forgotten, and is never started again.
+    pub is_retired: bool,
 }
 
 impl Node {

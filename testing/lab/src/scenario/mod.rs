@@ -2,9 +2,11 @@
 
 pub mod bench;
 pub mod chaos;
+pub mod chores;
 pub mod disks;
 pub mod flood;
 pub mod object;
+pub mod repair;
 pub mod replay;
 pub mod scale;
 pub mod transfer;

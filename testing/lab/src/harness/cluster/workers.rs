@@ -28,7 +28,7 @@ impl Cluster {
     /// Rebuilds a wiped worker with its owner's identity, as a user would.
     pub async fn recover(&self, worker: usize) -> Result<()> {
         let Worker { daemon, address } = &self.workers[worker];
-        self.command(&["worker", "recover", &address.to_string()], &daemon.dir).await
+        self.command(&["worker", "recover", &address.to_string()], &daemon.dir).await.map(drop)
     }
 
     pub(super) fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
