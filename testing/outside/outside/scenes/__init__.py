@@ -11,6 +11,7 @@ from pathlib import Path
 from .. import checker, record
 from . import (
     access,
+    chores,
     claims,
     copies,
     custody,
@@ -35,6 +36,7 @@ from .rig import Rig
 Scene = Callable[[Rig], None]
 # The longest come first.
 MODULES = [
+    chores,
     mistakes,
     rush,
     weeks,

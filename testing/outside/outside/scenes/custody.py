@@ -16,21 +16,22 @@ SIZES = [10, 4 * KIB, 90 * KIB, 100 * KIB, 3 * MIB, 20 * MIB]
 
 @dataclass
 class Owed:
-    """Keyed results of the first worker, each of which must stay fetchable."""
+    """Keyed results of one worker, each of which must stay fetchable."""
 
     rig: Rig
     jobs: dict[str, Json] = field(default_factory=dict)
+    on: str = "w0"
 
     def add(self, user: Person, name: str, sizes: list[int] = SIZES) -> None:
         """Returns as soon as their outcomes have been shown."""
         with ThreadPoolExecutor() as pool:
-            for job in pool.map(lambda size: user.run(f"{name}-{size}", f"bytes={size}"), sizes):
+            for job in pool.map(lambda size: user.run(f"{name}-{size}", f"bytes={size}", on=self.on), sizes):
                 assert job["state"] == "succeeded", job
                 self.jobs[job["key"]] = job
 
     def expect(self, rule: int, when: str) -> None:
         """Asks from a new home, which knows only the worker's address."""
-        home, address = self.rig.person(adds=[]), self.rig.site.workers["w0"]
+        home, address = self.rig.person(adds=[]), self.rig.site.workers[self.on]
 
         def fetch(key: str) -> None:
             first, (said, data) = self.jobs[key], home.fetch(f"{address}/{key}")

@@ -24,6 +24,7 @@ class Left:
     size: int = 0
     options: tuple[str, ...] = ()
     key: str | None = ""
+    on: str = "w0"
 
     def __post_init__(self) -> None:
         reads, data = self.rig.folder / f"{self.tag}.reads", random.randbytes(self.size)
@@ -31,7 +32,7 @@ class Left:
         self._digest = hashlib.sha256(data).hexdigest() if self.size else ""
         task, params = ("with-input", [f"input={reads}"]) if self.size else ("effect", [])
         self.job = self.home.send(
-            "submit", self.tag, *params, "--leave", *self.options, task=task, key=self.key
+            "submit", self.tag, *params, "--leave", *self.options, on=self.on, task=task, key=self.key
         )
         reads.unlink()
         what = f"{self.tag} is left, and is not called accepted"
