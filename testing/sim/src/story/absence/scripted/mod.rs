@@ -113,13 +113,13 @@ fn a_log_outlives_every_node_that_its_worker_has_known() -> Told {
 
 #[test]
 fn former_members_keep_a_result_until_the_members_have_it() -> Told {
-    let (mut it, [a, b, _]) = Absence::settled(0, 5)?;
-    for _ in 0..6 {
-        let results = it.run_reagents(OWNER)?;
-        it.estate.results.extend(results);
-    }
+    let (mut it, [a, b, c]) = Absence::settled(0, 5)?;
+    it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+    it.world().refuse_blobs(c, true);
+    it.estate.results = it.run_reagents(OWNER)?;
     it.run_for(A_WHILE)?;
     it.world().switch_off(WORKER);
+    it.world().refuse_blobs(c, false);
     it.world().access.loses_surveys = true;
     [a, b].into_iter().for_each(|node| it.drain(node));
     it.run_for(2 * A_WHILE)?;
