@@ -157,7 +157,8 @@ impl Round {
                 self.next_page = plan.next.filter(|next| Some(*next) > *after);
                 (self.short, self.items) = (self.short + plan.short, plan.items);
                 blobs.extend(plan.blobs);
-                if !plan.short_blobs.is_empty() {
+                // It also has the others look again, which is how a lone left item reaches them.
+                if plan.short > 0 {
                     return Some((Topic::Deleted(plan.short_blobs), self.parties.needed.clone()));
                 }
             }
