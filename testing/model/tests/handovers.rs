@@ -207,7 +207,13 @@ mod large {
     #[test]
     #[ignore = "large"]
     fn a_leader_that_does_so_twice_must_outbid_itself() {
-        let scenario = Scenario { starts: 1, first_sends_nothing: true, ballots: 3, ..rivals() };
+        let scenario = Scenario {
+            starts: 1,
+            first_sends_nothing: true,
+            ballots: 3,
+            first_set_only: true,
+            ..rivals()
+        };
         only_the_flaws_fail(ONE_SUCCESSOR, &[LeaderForgetsBallot], trusting(2, scenario));
     }
 

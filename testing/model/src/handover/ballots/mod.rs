@@ -41,6 +41,8 @@ pub struct Scenario {
     /// the states.
     pub stray_calls: bool,
     pub ballots: usize,
+    /// Whether they are all rivals for the first set, which makes a search smaller.
+    pub first_set_only: bool,
     pub proposers: Proposers,
     /// Unless this is 0, the worker runs only so many, as a leader, and counts members that doubt.
     pub trusting_ballots: usize,
@@ -252,7 +254,7 @@ impl Model for Scenario {
                 rules.at_once || world.can_go_on(rules)
             }),
             Property::sometimes("every ballot opens a set", |rules: &Self, world: &World| {
-                usize::from(world.newest) == rules.ballots
+                usize::from(world.newest) == if rules.first_set_only { 1 } else { rules.ballots }
             }),
             Property::sometimes("a later set commits", |rules: &Self, world: &World| {
                 rules.starts == usize::from(rules.has_leader)

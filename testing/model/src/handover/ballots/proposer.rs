@@ -58,7 +58,7 @@ impl World {
     pub(super) fn proposer_steps(&self, rules: &Scenario, steps: &mut Vec<Step>) {
         for (ballot, it) in (0..).zip(&self.proposers[..rules.ballots]) {
             if it.phase == Phase::Unused {
-                for set in 0..=self.newest {
+                for set in 0..=if rules.first_set_only { 0 } else { self.newest } {
                     steps.push(Step::Open { ballot, set, by_worker: false });
                     if rules.proposers == Proposers::MirrorsOrWorker {
                         steps.push(Step::Open { ballot, set, by_worker: true });
