@@ -25,7 +25,9 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn are_copies_made(&self, worker: Address) -> bool {
-        self.surveyor.is_settled(worker) || self.holdings(worker, None, 1).is_empty()
+        // One that was filled and never became a member makes no survey, and has only the members' items.
+        let after = (!self.surveyor.watches(worker)).then_some(Name::Item(Hash([u8::MAX; 32])));
+        self.surveyor.is_settled(worker) || self.holdings(worker, after, 1).is_empty()
     }
 
     pub(super) fn doubt_all_copies(&mut self, now: Now) {

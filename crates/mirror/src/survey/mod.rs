@@ -153,6 +153,10 @@ impl Surveyor {
         self.rounds.values().map(Round::poll_timeout).chain(self.next_begins_at()).min()
     }
 
+    pub fn watches(&self, worker: Address) -> bool {
+        self.workers.contains_key(&worker)
+    }
+
     /// Whether it lacks a copy, or may.
     pub fn is_short(&self, worker: Address) -> bool {
         self.workers.get(&worker).is_some_and(|it| it.short != Some(0))
