@@ -92,7 +92,7 @@ fn promises_hold_through_chores_while_every_worker_is_off() {
 #[ignore = "slow"]
 fn the_filling_of_a_new_disk_is_timed() {
     let verdict = pass("repair --mb 24 --result-mb 2 --workers 3 --rate 10 --untimed");
-    assert!(verdict["copied_mb"].as_f64().unwrap() > 0.0);
+    assert_eq!(verdict["retries"], 12, "every result is fetched afterwards");
 }
 
 #[test]

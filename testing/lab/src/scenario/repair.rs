@@ -91,7 +91,7 @@ async fn leave_results(cluster: &mut Cluster, crowd: &mut Crowd, options: &Optio
     let script = Some(Script { sleep_ms: 0, file_bytes: (options.result_mb * MB) as u64 });
     let job = |number| {
         let worker = LIVE_WORKERS + popularity.worker_of(number);
-        Job { user: worker, worker, script, keyed: true, ..Job::default() }
+        Job { user: worker, worker, script, ..Job::default() }
     };
     crowd.submit((0..options.mb.div_ceil(options.result_mb)).map(job)).await?;
     ensure!(crowd.settle(cluster, PATIENCE).await?.open == 0, "the results do not come");

@@ -41,7 +41,8 @@ pub struct Scenario {
     /// the states.
     pub stray_calls: bool,
     pub ballots: usize,
-    /// Whether they are all rivals for the first set, which makes a search smaller.
+    /// Whether they are all rivals for the first set, and the worker's are kept for it. That makes
+    /// a search smaller.
     pub first_set_only: bool,
     pub proposers: Proposers,
     /// Unless this is 0, the worker runs only so many, as a leader, and counts members that doubt.

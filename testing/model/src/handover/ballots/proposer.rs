@@ -121,6 +121,11 @@ impl World {
                 it.has_ended = true;
             }
         }
+        if !is_worker && rules.first_set_only {
+            let others =
+                self.proposers.iter().filter(|it| it.phase != Phase::Unused && !it.is_worker);
+            require(others.count() + rules.trusting_ballots < rules.ballots)?;
+        }
         let is_mirror = !is_worker && rules.proposers != Proposers::Anybody;
         *self.proposer(ballot) = Proposer {
             phase: Phase::Sealing,
