@@ -1,14 +1,15 @@
 # How the design of handovers was checked
 
 **Problem.** A [handover](handovers.md) would let mirrors move a log without its worker. A wrong rule there runs a reagent
-twice, and the traces can be over 20 steps long, so the rules are searched before they are built. **The product has no
-handovers yet**, and [the journal's own model](failed-rules.md) still has the three manifests that it uses.
+twice, and the traces can be over 20 steps long, so the rules were searched before they were built, and again where the code
+departed from them. [The journal's own model](failed-rules.md) still has the three manifests of 0.4.0.
+[Other checks](handover-checks.md) run the code itself.
 
 ```sh
-cargo test --release -p sealrun-model --test handovers --test holdings -- --show-output --include-ignored
+cargo test --release -p sealrun-model --test handovers --test holdings --test roots -- --show-output --include-ignored
 ```
 
-There are two models in `testing/model/src/handover`, since one of everything would multiply their states. Each of 37
+There are three models in `testing/model/src/handover`, since one of everything would multiply their states. Each of 40
 flaws swaps one rule for a simpler one, and must fail.
 
 ## Ballots
@@ -69,13 +70,34 @@ the last of those.
 **One member is silent and another has rebooted.** There is then no quorum, and the design had the worker sign a new
 root. An ordinary ballot will do, in which a leader counts the member that doubts. Mirrors need every survivor, so any
 handover of theirs shows in the member that was not restored. That holds on two conditions. The leader must offer its
-own log, or a commit on the silent and the restored member is lost. And it must not forget an earlier ballot of its own:
-with two such ballots a set gets two successors, and one test keeps that trace. Syncing each offer on the worker's
-disk should mend that, but has not been searched.
+own log, or a commit on the silent and the restored member is lost. And it must outbid its own last
+ballot. The code at first bid only above what its present voters had promised. After a restore, its second ballot could
+then be the lower, and mirrors would adopt the first offer. Memory is enough for that, since a start counts no member that doubts.
+
+## Where the code departs from the design
+
+| Departure | How it was checked |
+|---|---|
+| Calls name no set, and sealed and former members take votes and entries. Only their replies do not count. | `stray_calls` repeats eight of the searches, at some eight times the states. |
+| A leader keeps its term in the next set, and feeds newcomers before it seals. | Every search with a leader has both steps. The counts above are from before they were added. |
+| The policy has no pool. A lab's set goes only to the same seats, unless its worker signs. | The models have no liars, so three stories of the simulator cover it. |
+| The worker signs a root after a lost quorum. | The third model, below. |
+
+## Roots
+
+A and B are lost at any moment of a handover, and a start founds a set that overrides it. A second start follows. No commit
+may lack an earlier one that some mirror has kept. That holds for four targets and three sets of founders, in 24 searches of
+66,971 to 1,365,667 states, if the second start has the first one's disk or hears every mirror. It fails if the founder asks only
+the survivors, or if a handover outranks the root.
+
+**It also fails for an old disk that does not hear every mirror.** A, B and C decide on A, D and E, and A and B are lost
+before anybody learns of it. The worker founds a set on C. The decision then reaches D and E, and they elect an old backup
+while C is silent. That takes three lost disks, so it is only [listed](../docs/spec/guarantees.md#what-is-not), and a test
+keeps the trace. A founder could prevent it by having every mirror with a copy learn the root before it commits.
 
 ## What is not covered
 
-The root that a worker signs after a lost quorum is not modelled, and neither are liars, the search along a chain, logs
+Liars are not modelled, and neither are the search along a chain, logs
 of earlier releases, trims, quotas, or sets of other sizes. The holdings have no restores. Two starts, two ballots and a
 restore together were too many states for the prototype, and were not tried here.
 

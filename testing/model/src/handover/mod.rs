@@ -1,5 +1,5 @@
 //! Exhaustive models of a handover, by which a journal moves from one set of mirrors to the next.
-//! The product has none yet: these check the design in `journal/handovers.md`.
+//! They check the rules in `journal/handovers.md`.
 //!
 //! [`ballots`] has the agreement on the next set, beside workers that bid and commit. [`holdings`]
 //! takes that agreement as given, and has all else that members hold for a worker. [`roots`] has a

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 /// Each question is a process.
 const ASK_EVERY_MS: u64 = 100;
-/// Within a node's folder.
+/// Within a mirror's folder.
 const MEMORY: &str = "runtime";
 
 impl Cluster {
@@ -35,10 +35,9 @@ impl Cluster {
         let daemon = &mut self.nodes[index].daemon;
         daemon.kill().await?;
         daemon.env = vec![("SEALRUN_RUNTIME_DIR".into(), MEMORY.into())];
-        for memory in [daemon.dir.join(MEMORY), daemon.dir.join("mirror").join(MEMORY)] {
-            if memory.exists() {
-                remove(&memory).await?;
-            }
+        let memory = daemon.dir.join("mirror").join(MEMORY);
+        if memory.exists() {
+            remove(&memory).await?;
         }
         daemon.start()?;
         self.nodes[index].until_listening().await
