@@ -111,9 +111,13 @@ impl Home {
 
     /// Waits until no other process is changing the home's files, apart from its outbox.
     pub(crate) fn lock(&self) -> Result<File> {
-        let Some(deadline) = self.deadline else { return lock(&self.dir) };
+        self.lock_folder(&self.dir)
+    }
+
+    pub(crate) fn lock_folder(&self, dir: &Path) -> Result<File> {
+        let Some(deadline) = self.deadline else { return lock(dir) };
         let deadline = deadline.max(Instant::now() + LEAST_LOCK_WAIT);
-        let handle = os::dir_lock_file(&self.dir).at(&self.dir)?;
+        let handle = os::dir_lock_file(dir).at(dir)?;
         loop {
             match os::try_lock(&handle) {
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
@@ -147,6 +151,13 @@ impl Home {
             Ok(Some(present)) if present.address() != self.address() => Err(Error::Replaced),
             _ => Ok(()),
         }
+    }
+
+    /// Every other key that the home has. It keeps each earlier one as `identity.ADDRESS`.
+    pub(crate) fn former_keys(&self) -> Vec<Arc<Identity>> {
+        let files = fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        let files = files.filter(|it| it.file_name().to_string_lossy().starts_with("identity."));
+        files.filter_map(|it| Some(read_identity(&it.path()).ok()??.into())).collect()
     }
 
     pub(crate) fn is_rotating(&self) -> bool {

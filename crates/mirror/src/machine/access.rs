@@ -237,8 +237,7 @@ impl<D: Disk> Mirror<D> {
         let Some(rules) = rules else { return Ok(None) };
         let rules = self.rules_for(worker, rules, reader)?;
         if let Some(ends) = &rules.ends
-            && let Some(end) = ends.of(reader).filter(|end| end.time_ms <= now.wall_ms)
-            && !registers::has_renewed(&mut self.store, ends, end.tags, now.wall_ms)?
+            && registers::has_lost_access(&mut self.store, ends, reader, now.wall_ms)?
         {
             return Ok(None);
         }

@@ -1,30 +1,32 @@
-//! A fleet's roster and successions, between real replicas and real mirrors.
+//! A fleet's log and bulletins, between real replicas and real mirrors.
 
 mod appointments;
 mod disks;
+mod left;
 mod net;
 mod old_claims;
 
 use net::{HOUR_MS, Net, claim, terms};
 use sealrun_protocol::{
-    Identity, codec,
+    Identity, Rng, codec,
     fleet::{
-        Action, EditError, Fact, Grant, Kind, Put, Query, Registers, Replica, SealedRoster,
-        Succession, Terms,
+        Access, Action, Bulletin, Change, Entry, Grant, Kind, Offer, Outcome, Put, Refusal,
+        Registers, Replica, Succession, Terms, Value,
     },
     mirror::{Ballot, MirrorCall, ToMirror},
-    route::{Delivery, LinkCommand, Route},
+    route::{Delivery, Route},
     session::{DataDigest, Initiator},
 };
 
-fn serving(roster: SealedRoster) -> Option<Registers> {
-    Some(Registers { digest: Some(roster.digest()), roster: Some(roster), ..Registers::default() })
+fn serving(bulletin: Bulletin) -> Option<Registers> {
+    let (digests, bulletin) = (vec![bulletin.digest()], Some(bulletin));
+    Some(Registers { digests, bulletin, successions: Vec::new(), has_vote: true })
 }
 
 #[test]
 fn a_worker_that_was_off_learns_who_joined_after_a_power_cut_and_with_a_mirror_away() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
+    let mut worker = net.add_worker(&mut ada, "seq");
     let ticket = net.invite(&mut ada, "bob");
     net.join(&ticket);
     net.cut_power();
@@ -34,68 +36,89 @@ fn a_worker_that_was_off_learns_who_joined_after_a_power_cut_and_with_a_mirror_a
 }
 
 #[test]
-fn no_concurrent_edit_is_lost_whatever_the_order_and_the_losses() {
+fn no_concurrent_revocation_is_lost_whatever_the_order_and_the_losses() {
     for seed in 0..40 {
         let (mut net, mut ada) = Net::new(seed);
-        let mut worker = net.add_worker(&mut ada);
+        let mut worker = net.add_worker(&mut ada, "seq");
         let [mut bob, mut cy, _] = ["bob", "cy", "dee"].map(|it| net.add_admin(&mut ada, it));
         let ticket = net.invite(&mut ada, "eve");
         let eve = net.join(&ticket);
 
         net.begin(&mut ada, |edit| edit.revoke("eve"));
-        net.begin(&mut cy, |edit| edit.appoint("eve").and(edit.revoke("dee")));
-        let replacing = Terms { replace: true, ..terms() };
-        let again = net.begin(&mut bob, |edit| edit.invite("eve", &replacing));
+        net.begin(&mut bob, |edit| edit.appoint("eve"));
+        net.begin(&mut cy, |edit| edit.revoke("dee"));
         (net.loss_percent, net.up[seed as usize % 3]) = (20, seed % 2 == 0);
-        net.settle(&mut [&mut ada, &mut bob, &mut cy]);
+        let mut admins = [&mut ada, &mut bob, &mut cy];
+        admins.rotate_left(seed as usize % 3);
+        net.settle(&mut admins);
 
         (net.loss_percent, net.up) = (0, [seed % 4 != 0, true, seed % 4 == 0]);
-        net.join(&again);
         net.read(&mut worker);
         assert_eq!(worker.people(), ["ada", "bob", "cy"], "seed {seed}");
-        let roster = worker.replica.roster();
-        assert!(!roster.is_admin(eve.identity.address()), "seed {seed}");
-        assert!(
-            roster.party(again.membership.party).is_some_and(|it| !it.is_live()),
-            "seed {seed}"
-        );
+        assert!(!worker.replica.roster().is_admin(eve.identity.address()), "seed {seed}");
+        assert_eq!(bob.replica.outcome() == Outcome::Refused(Refusal::Stale), seed % 3 != 1);
     }
 }
 
 #[test]
-fn an_old_roster_changes_neither_a_mirror_nor_a_reader() {
+fn an_entry_with_any_byte_changed_is_refused() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
+    let mut worker = net.add_worker(&mut ada, "seq");
+    net.edit(&mut ada, |edit| edit.allow(Grant::of_all("team")));
+    let genuine = ada.replica.entries().last().unwrap();
+    let (bytes, before) = (codec::encode(genuine), worker.replica.mark());
+    let mut takes = |entry| {
+        let offer = Offer { entries: vec![entry], ..Offer::default() };
+        worker.replica.answer(ada.identity.address(), offer, net.now);
+        worker.replica.mark() != before
+    };
+    for at in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[at] ^= 1;
+        assert!(
+            !codec::decode::<Entry>(&altered).is_ok_and(|it| it != *genuine && takes(it)),
+            "byte {at}"
+        );
+    }
+    assert!(takes(genuine.clone()));
+}
+
+#[test]
+fn an_old_bulletin_changes_neither_a_mirror_nor_a_reader() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut worker = net.add_worker(&mut ada, "seq");
     let ticket = net.invite(&mut ada, "bob");
     net.join(&ticket);
     net.edit(&mut ada, |_| Ok(()));
-    let old = net.ask(0, &ada, None).roster.unwrap();
+    let old = net.ask(0, &ada, None).bulletin.unwrap();
     net.edit(&mut ada, |edit| edit.revoke("bob"));
     net.read(&mut worker);
     let before = worker.replica.roster().clone();
 
-    assert_ne!(net.ask(0, &ada, Some(Put::Roster(old.clone()))).digest, Some(old.digest()));
+    assert!(!net.ask(0, &ada, Some(Put::Bulletin(old.clone()))).digests.contains(&old.digest()));
+    net.switch_off();
     net.lie = serving(old);
     net.read(&mut worker);
     assert_eq!((worker.replica.roster(), worker.people()), (&before, vec!["ada"]));
 }
 
 #[test]
-fn a_roster_with_any_byte_changed_or_of_another_fleet_is_refused() {
+fn a_bulletin_with_any_byte_changed_or_of_another_fleet_is_refused() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
-    net.read(&mut ada);
-    let held = net.ask(0, &ada, None).digest;
-    let next = codec::encode(&net.seal(&mut ada, |edit| drop(edit.invite("bob", &terms()))));
+    let mut worker = net.add_worker(&mut ada, "seq");
+    [&mut ada, &mut worker].into_iter().for_each(|user| net.read(user));
+    net.switch_off();
+    let held = net.ask(0, &ada, None).digests;
+    let next = codec::encode(&net.forge(&mut ada, |edit| edit.remove_worker("seq").unwrap()));
     let altered = (0..next.len()).filter_map(|at| {
         let mut bytes = next.clone();
         bytes[at] ^= 1;
-        codec::decode(&bytes).ok().filter(|it| codec::encode::<SealedRoster>(it) != next)
+        codec::decode(&bytes).ok().filter(|it| codec::encode::<Bulletin>(it) != next)
     });
     let (mut other_net, other) = Net::new(2);
     let before = worker.replica.roster().clone();
-    for forged in altered.chain(other_net.ask(0, &other, None).roster) {
-        assert_eq!(net.ask(0, &ada, Some(Put::Roster(forged.clone()))).digest, held);
+    for forged in altered.chain(other_net.ask(0, &other, None).bulletin) {
+        assert_eq!(net.ask(0, &ada, Some(Put::Bulletin(forged.clone()))).digests, held);
         net.lie = serving(forged);
         net.read(&mut worker);
         assert_eq!(*worker.replica.roster(), before);
@@ -108,38 +131,39 @@ fn a_roster_with_any_byte_changed_or_of_another_fleet_is_refused() {
 #[test]
 fn a_member_who_appoints_themselves_is_refused() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
+    let mut worker = net.add_worker(&mut ada, "seq");
     let ticket = net.invite(&mut ada, "bob");
     let mut bob = net.join(&ticket);
     assert!(bob.replica.secret().is_none());
 
-    // Even with the fleet's own key, which whoever reads an administrator's old invitation has.
-    let mut membership = ticket.membership.clone();
-    membership.admins[0].address = bob.identity.address();
-    let replica = Replica::new(membership, bob.replica.roster().clone(), net.rng.fork());
-    bob.replica = replica.with_secret(ada.replica.secret());
-    net.read(&mut bob);
-    let forged = net.seal(&mut bob, |edit| edit.revoke("ada").unwrap());
-    assert_ne!(net.ask(0, &ada, Some(Put::Roster(forged.clone()))).digest, Some(forged.digest()));
-    net.lie = serving(forged);
+    // Even with the fleet's own key, which every past administrator has. The same seed gives it here.
+    bob.replica =
+        Replica::found("core".into(), "bob".into(), bob.identity.clone(), Rng::seeded(!1));
+    assert_eq!(bob.replica.secret(), ada.replica.secret());
+    net.forget();
+    net.add_worker(&mut bob, "his");
+    net.edit(&mut bob, |edit| edit.appoint_coordinator("his", true));
     net.read(&mut worker);
-    assert_eq!(worker.people(), ["ada"]);
+    let offer = Offer { entries: bob.replica.entries().into(), ..Offer::default() };
+    worker.replica.answer(bob.identity.address(), offer, net.now);
+    assert!(!worker.replica.roster().is_admin(bob.identity.address()));
+    assert_eq!(worker.replica.roster().coordinator().unwrap().name, "hub");
 }
 
 #[test]
 fn a_lost_laptop_cannot_strike_back_through_a_mirror_that_missed_its_revocation() {
     for seed in 0..10 {
         let (mut net, mut ada) = Net::new(seed);
-        let mut worker = net.add_worker(&mut ada);
+        let mut worker = net.add_worker(&mut ada, "seq");
         let mut bob = net.add_admin(&mut ada, "bob");
         net.up[2] = false;
         net.edit(&mut bob, |edit| edit.revoke("ada"));
         net.up[2] = true;
 
-        let revenge = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
-        let mut takes = |at| net.ask(at, &ada, Some(Put::Roster(revenge.clone()))).digest;
-        assert_eq!([0, 1].map(|at| takes(at) == Some(revenge.digest())), [false, false]);
-        assert_eq!(net.plant(2, &ada, Put::Roster(revenge.clone())).digest, Some(revenge.digest()));
+        let revenge = net.forge(&mut ada, |edit| edit.revoke("bob").unwrap());
+        let mut takes = |at| net.ask(at, &ada, Some(Put::Bulletin(revenge.clone()))).digests;
+        assert_eq!([0, 1].map(|at| takes(at).contains(&revenge.digest())), [false, false]);
+        assert_eq!(net.plant(2, &ada, Put::Bulletin(revenge.clone())).digests, [revenge.digest()]);
         // It has never heard of the administrator who revoked.
         net.read(&mut worker);
         assert_eq!(worker.people(), ["bob"]);
@@ -153,7 +177,7 @@ fn a_lost_laptop_cannot_strike_back_through_a_mirror_that_missed_its_revocation(
 fn a_removed_administrators_roster_is_refused_though_it_names_the_one_that_removed_them() {
     let (mut net, mut ada) = Net::new(1);
     let mut bob = net.add_admin(&mut ada, "bob");
-    let mut revenge = ada.replica.edit(ada.identity.clone(), net.now).unwrap();
+    let mut revenge = ada.replica.edit(net.now).unwrap();
     revenge.revoke("bob").unwrap();
     net.edit(&mut bob, |edit| edit.revoke("ada"));
     let before = net.ask(0, &bob, None);
@@ -167,7 +191,7 @@ fn a_removed_administrators_roster_is_refused_though_it_names_the_one_that_remov
 fn an_invitation_goes_to_one_identity_however_two_race_for_it() {
     for seed in 0..40 {
         let (mut net, mut ada) = Net::new(seed);
-        let mut worker = net.add_worker(&mut ada);
+        let mut worker = net.add_worker(&mut ada, "seq");
         let ticket = net.invite(&mut ada, "bob");
         let [mut first, mut second] = [(); 2].map(|()| net.holder(&ticket));
         for user in [&mut first, &mut second] {
@@ -185,48 +209,65 @@ fn an_invitation_goes_to_one_identity_however_two_race_for_it() {
 }
 
 #[test]
-fn a_claim_counts_only_in_time_and_on_a_majority() {
+fn an_invitation_counts_only_in_time() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
     let [bob, cy, dee] = ["bob", "cy", "dee"].map(|name| net.invite(&mut ada, name));
     net.join(&bob);
-    let holder = net.holder(&cy);
-    net.ask(0, &ada, Some(Put::Succession(claim(&cy, &holder))));
+    let hub = net.switch_off();
+    net.join(&cy);
     net.now.wall_ms += HOUR_MS;
-    net.join(&dee);
-    net.read(&mut worker);
-    assert_eq!(worker.people(), ["ada", "bob"]);
+    net.switch_on(hub);
+    assert_eq!(net.join(&dee).replica.outcome(), Outcome::Refused(Refusal::Expired));
+    net.read(&mut ada);
+    assert_eq!(ada.people(), ["ada", "bob"]);
 }
 
 #[test]
-fn a_claim_that_came_in_time_counts_through_a_mirror_that_learned_of_it_late() {
+fn a_succession_that_is_ordered_outlives_an_earlier_rival_its_expiry_and_every_disk() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
-    let ticket = net.invite(&mut ada, "bob");
-    net.up[2] = false;
-    net.join(&ticket);
-    net.now.wall_ms += 2 * HOUR_MS;
-    net.up = [false, true, true];
-    net.connect();
+    let (mut worker, ticket) = (net.add_worker(&mut ada, "seq"), net.invite(&mut ada, "bob"));
+    let thief = net.holder(&ticket);
+    net.ask(2, &ada, Some(Put::Succession(claim(&ticket, &thief))));
+    let (mut bob, next) = (net.join(&ticket), net.identity());
+    for (to, outcome) in
+        [(&next, Outcome::Ordered), (&thief.identity, Outcome::Refused(Refusal::Used))]
+    {
+        bob.replica.hand_over(Succession::new(&bob.identity, to), net.now);
+        net.settle(&mut [&mut bob]);
+        assert_eq!(bob.replica.outcome(), outcome);
+    }
+    (bob.identity, net.now.wall_ms) = (next, 3 * HOUR_MS);
+    net.forget();
     net.read(&mut worker);
-    assert_eq!(worker.people(), ["ada", "bob"]);
+    assert!(worker.knows(&bob) && !worker.knows(&thief));
 }
 
 #[test]
 fn the_relay_cannot_claim_an_invitation_or_name_a_successor() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
-    let (relay, before) = (net.identity(), worker.replica.roster().clone());
-    let mut forged = codec::encode(&Succession::new(&relay, &relay));
-    let (own, victims) = (codec::encode(&relay.proof()), codec::encode(&ada.identity.proof()));
-    let at = forged.windows(own.len() - 1).position(|it| it == &own[1..]).unwrap();
-    forged[at..][..own.len() - 1].copy_from_slice(&victims[1..]);
-    let forged: Succession = codec::decode(&forged).unwrap();
-    assert_eq!(forged.from(), ada.identity.address());
+    let (relay, ticket) = (net.identity(), net.invite(&mut ada, "bob"));
+    let mut hub = net.switch_off();
+    let before = hub.replica.mark();
+    let victims = [
+        (ada.replica.membership().party, ada.identity.proof()),
+        (ticket.membership.party, Identity::from_seed(ticket.seed).proof()),
+    ];
+    for (party, victim) in victims {
+        let mut forged = codec::encode(&Succession::new(&relay, &relay));
+        let (own, victims) = (codec::encode(&relay.proof()), codec::encode(&victim));
+        let at = forged.windows(own.len() - 1).position(|it| it == &own[1..]).unwrap();
+        forged[at..][..own.len() - 1].copy_from_slice(&victims[1..]);
+        let forged: Succession = codec::decode(&forged).unwrap();
+        assert_eq!(forged.from(), victim.address());
 
-    net.lie = Some(Registers { successions: vec![(0, forged)], ..Registers::default() });
-    net.read(&mut worker);
-    assert_eq!(*worker.replica.roster(), before);
+        let successions = vec![Value::Succession(0, forged.clone())];
+        net.lie = Some(Registers { successions, ..Registers::default() });
+        net.read(&mut hub);
+        let offer =
+            Offer { changes: vec![Change::Succession(party, forged.into())], ..Offer::default() };
+        hub.replica.answer(relay.address(), offer, net.now);
+        assert_eq!(hub.replica.mark(), before);
+    }
 }
 
 #[test]
@@ -259,48 +300,65 @@ fn a_register_cannot_be_wiped_as_if_it_were_its_keys_journal() {
 }
 
 #[test]
-fn a_full_roster_takes_no_more_people_and_still_takes_their_claims_and_revocations() {
+fn a_roster_of_many_bulletins_size_takes_left_uses_changes_of_key_a_revocation_and_a_pause() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
-    let tickets = net.edit(&mut ada, |edit| {
-        let tickets = (0..).map_while(|number| edit.invite(&format!("p{number}"), &terms()).ok());
-        Ok(Vec::from_iter(tickets))
-    });
-    assert!(tickets.len() > 550, "{}", tickets.len());
-    let mut edit = ada.replica.edit(ada.identity.clone(), net.now).unwrap();
-    assert_eq!(edit.invite("more", &terms()), Err(EditError::Full));
-    for ticket in &tickets {
-        let holder = net.holder(ticket);
-        (0..3)
-            .for_each(|at| drop(net.ask(at, &ada, Some(Put::Succession(claim(ticket, &holder))))));
+    let (mut worker, mut tickets) = (net.add_worker(&mut ada, "seq"), Vec::new());
+    for batch in 0..3 {
+        net.edit(&mut ada, |edit| {
+            tickets.extend(
+                (0..400).map(|it| edit.invite(&format!("{batch}-{it:060}"), &terms()).unwrap()),
+            );
+            Ok(())
+        });
     }
+    let (mut hub, mut keys) = (net.switch_off(), Vec::new());
+    for ticket in &tickets[..300] {
+        let holder = net.holder(ticket);
+        (0..2)
+            .for_each(|at| drop(net.ask(at, &ada, Some(Put::Succession(claim(ticket, &holder))))));
+        keys.push(holder.identity);
+    }
+    net.read(&mut hub);
+    for (ticket, key) in tickets.iter().zip(&mut keys).take(130) {
+        let step = |_| {
+            let last = std::mem::replace(key, net.identity());
+            Change::Succession(ticket.membership.party, Succession::new(&last, key).into())
+        };
+        let offer = Offer { changes: (0..14).map(step).collect(), ..Offer::default() };
+        hub.replica.answer(key.address(), offer, net.now);
+    }
+    net.switch_on(hub);
+    net.edit(&mut ada, |edit| {
+        edit.order(worker.identity.address(), Action::Pause(None));
+        edit.revoke(&keys[0].address().to_string())
+    });
     net.read(&mut worker);
-    assert_eq!(worker.people().len(), tickets.len() + 1);
-    net.edit(&mut ada, |edit| edit.revoke("p0"));
-    net.read(&mut worker);
-    assert_eq!(worker.people().len(), tickets.len());
+    let present = Vec::from_iter(worker.replica.roster().present(Kind::Person).map(|it| it.1));
+    assert!(
+        present.len() == keys.len() && keys[1..].iter().all(|it| present.contains(&it.address()))
+    );
 }
 
 #[test]
 fn an_edit_that_the_relay_only_claims_to_hold_is_not_confirmed_by_a_worker_that_lacks_it() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
+    let mut worker = net.add_worker(&mut ada, "seq");
     let ticket = net.invite(&mut ada, "bob");
     net.join(&ticket);
     net.edit(&mut ada, |_| Ok(()));
     net.read(&mut worker);
 
-    let sealed = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
-    net.lie = Some(Registers { digest: Some(sealed.digest()), ..Registers::default() });
+    net.switch_off();
+    net.lie = serving(net.forge(&mut ada, |edit| edit.revoke("bob").unwrap()));
     net.settle(&mut [&mut ada]);
     assert_eq!(worker.people(), ["ada", "bob"]);
-    assert!(!worker.replica.roster().has(&ada.replica.roster().marks()));
+    assert!(!worker.replica.has(&ada.replica.mark()));
 }
 
 #[test]
 fn a_used_invitation_does_not_put_its_user_under_another_name() {
     let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
+    let mut worker = net.add_worker(&mut ada, "seq");
     let [used, own] = ["bob", "eve"].map(|name| net.invite(&mut ada, name));
     let (bob, mut eve) = (net.join(&used), net.join(&own));
     net.edit(&mut ada, |edit| edit.appoint("bob"));
@@ -314,70 +372,15 @@ fn a_used_invitation_does_not_put_its_user_under_another_name() {
 }
 
 #[test]
-fn a_revoked_administrator_loses_office_though_another_entry_has_had_their_key() {
-    let (mut net, mut ada) = Net::new(1);
-    let mut bob = net.add_admin(&mut ada, "bob");
-    let ticket = net.invite(&mut ada, "eve");
-    // While in office, he writes his key into her entry.
-    let (id, mut roster) = (ticket.membership.party, ada.replica.roster().clone());
-    let mut entry = roster.party(id).unwrap().clone();
-    entry.keys.push(bob.identity.address());
-    roster.insert(id, Fact::Party(entry));
-    bob.replica = Replica::new(bob.replica.membership().clone(), roster, net.rng.fork());
-    net.edit(&mut bob, |_| Ok(()));
-    net.edit(&mut ada, |edit| edit.revoke("bob"));
-    assert!(!ada.replica.roster().is_admin(bob.identity.address()));
-}
-
-#[test]
-fn changes_of_key_leave_a_full_roster_room_for_a_revocation() {
-    let (mut net, mut ada) = Net::new(1);
-    let mut worker = net.add_worker(&mut ada);
-    let tickets = net.edit(&mut ada, |edit| {
-        let tickets = (0..).map_while(|number| edit.invite(&format!("p{number}"), &terms()).ok());
-        Ok(Vec::from_iter(tickets))
-    });
-    let mut members = Vec::new();
-    for ticket in &tickets[..130] {
-        let mut member = net.holder(ticket);
-        let mut steps = vec![claim(ticket, &member)];
-        for _ in 0..14 {
-            let next = net.holder(ticket);
-            steps.push(Succession::new(&member.identity, &next.identity));
-            member = next;
-        }
-        for (at, step) in (0..3).flat_map(|at| steps.iter().map(move |step| (at, step))) {
-            net.ask(at, &ada, Some(Put::Succession(step.clone())));
-        }
-        members.push(member);
-    }
-    net.read(&mut ada);
-    net.edit(&mut ada, |edit| edit.revoke("p0"));
-    net.read(&mut worker);
-    assert!(!worker.knows(&members[0]) && members[1..].iter().all(|it| worker.knows(it)));
-}
-
-#[test]
-fn a_full_roster_still_takes_a_pause() {
-    let (mut net, mut ada) = Net::new(1);
-    let worker = net.add_worker(&mut ada).identity.address();
-    net.edit(&mut ada, |edit| {
-        let _ = (0..).try_for_each(|it| edit.invite(&format!("p{it}"), &terms()).map(drop));
-        Ok(())
-    });
-    net.edit(&mut ada, |edit| edit.order(worker, Action::Pause(None)));
-}
-
-#[test]
 fn a_lost_laptop_does_not_win_a_tie_while_a_mirror_is_away() {
     for seed in 0..20 {
         let (mut net, mut ada) = Net::new(seed);
-        let mut worker = net.add_worker(&mut ada);
+        let mut worker = net.add_worker(&mut ada, "seq");
         let mut bob = net.add_admin(&mut ada, "bob");
         net.up[2] = false;
         net.edit(&mut bob, |edit| edit.revoke("ada"));
-        let revenge = net.seal(&mut ada, |edit| edit.revoke("bob").unwrap());
-        net.plant(2, &ada, Put::Roster(revenge));
+        let revenge = net.forge(&mut ada, |edit| edit.revoke("bob").unwrap());
+        net.plant(2, &ada, Put::Bulletin(revenge));
         for up in [[false, true, true], [true; 3]] {
             net.up = up;
             net.read(&mut worker);
@@ -390,7 +393,7 @@ fn a_lost_laptop_does_not_win_a_tie_while_a_mirror_is_away() {
 fn removing_an_administrator_keeps_the_revocation_that_they_had_just_stored() {
     for seed in 0..10 {
         let (mut net, mut ada) = Net::new(seed);
-        let mut worker = net.add_worker(&mut ada);
+        let mut worker = net.add_worker(&mut ada, "seq");
         let [mut bob, _] = ["bob", "eve"].map(|name| net.add_admin(&mut ada, name));
         net.begin(&mut bob, |edit| edit.revoke("ada"));
         net.up = [false, true, true];
@@ -418,7 +421,7 @@ fn a_new_identity_gets_no_more_than_the_old_one_had() {
         let terms = Terms { replace: true, expires_ms, ..terms() };
         net.edit(&mut ada, |edit| edit.invite("bob", &terms));
         let roster = ada.replica.roster();
-        assert_eq!(roster.tasks("bob", "seq"), Some(tasks.clone()));
+        assert_eq!(Access::of(roster).tasks("bob", "seq"), Some(tasks.clone()));
         assert!(roster.grants().filter(|it| it.to == "bob").all(|it| it.expires_ms == expires_ms));
     }
 }
@@ -438,21 +441,5 @@ fn an_administrators_unused_tickets_end_with_their_office_even_one_made_meanwhil
     }
     net.read(&mut bob);
     assert_eq!(bob.people(), ["bob", "cy", "eve"]);
-    assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 0);
-}
-
-#[test]
-fn an_administrator_under_notice_can_only_remove_the_one_who_gave_it() {
-    let (mut net, mut ada) = Net::new(1);
-    let mut bob = net.add_admin(&mut ada, "bob");
-    net.begin(&mut bob, |edit| edit.revoke("ada"));
-    let Some(LinkCommand::Send(notice)) = bob.replica.poll_command() else { panic!() };
-    let put = codec::decode::<Query>(&notice.data).unwrap().put;
-    (0..3).for_each(|mirror| drop(net.ask(mirror, &bob, put.clone())));
-
-    net.invite(&mut ada, "cy");
-    assert!(!ada.replica.is_published());
-    net.edit(&mut ada, |edit| edit.revoke("bob"));
-    net.invite(&mut ada, "cy");
-    assert!(ada.replica.is_published());
+    assert_eq!(bob.replica.roster().present(Kind::Worker).count(), 1, "only the hub");
 }

@@ -1,15 +1,17 @@
-//! Three mirrors on fake disks, and the replicas that query them.
+//! Three mirrors on fake disks, a coordinator, and the replicas that call them.
 
 use sealrun_mirror::{Mirror, Settings};
 use sealrun_protocol::{
-    Address, Envelope, Identity, Now, Rng, codec,
+    Envelope, Identity, Now, Rng, codec,
+    coordinator::{Answer, Question},
     fleet::{
-        Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Roster, SealedRoster,
-        Succession, Terms, Ticket, Value,
+        Bulletin, Edit, EditError, Exchange, Kind, Put, Query, Registers, Replica, Succession,
+        Terms, Ticket, Value,
     },
+    message::{ClientMessage, WorkerMessage},
     mirror::{MirrorCall, MirrorReply, MirrorState, ToMirror},
     route::{Datagram, Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
-    session::{DataDigest, Initiator},
+    session::{DataDigest, Initiator, Responder},
 };
 use sealrun_storage::fake::FakeDisk;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -22,6 +24,8 @@ pub struct Net {
     pub loss_percent: u64,
     /// The relay answers every query with this, if it is set.
     pub lie: Option<Registers>,
+    /// The one worker that is running.
+    host: Option<(User, Responder<()>)>,
     pub now: Now,
     pub rng: Rng,
 }
@@ -32,15 +36,24 @@ pub struct User {
 }
 
 impl Net {
-    /// With a fleet whose administrator is called `ada`.
+    /// With a fleet whose administrator is called `ada`, and whose coordinator `hub` runs.
     pub fn new(seed: u64) -> (Self, User) {
+        let (mut net, mut ada) = Self::without_a_hub(seed);
+        let hub = net.add_worker(&mut ada, "hub");
+        net.switch_on(hub);
+        net.edit(&mut ada, |_| Ok(()));
+        (net, ada)
+    }
+
+    pub fn without_a_hub(seed: u64) -> (Self, User) {
         let (mut rng, now) = (Rng::seeded(seed), Now { wall_ms: HOUR_MS, ..Now::default() });
         let mirrors = (0..3).map(|_| open(FakeDisk::new(), &mut rng)).collect();
-        let mut net = Self { mirrors, up: [true; 3], loss_percent: 0, lie: None, now, rng };
+        let mut net =
+            Self { mirrors, up: [true; 3], loss_percent: 0, lie: None, host: None, now, rng };
         net.connect();
         let identity = net.identity();
         let replica =
-            Replica::found("core".into(), ("ada".into(), identity.address()), net.rng.fork());
+            Replica::found("core".into(), "ada".into(), identity.clone(), Rng::seeded(!seed));
         let mut ada = User { identity, replica };
         net.edit(&mut ada, |_| Ok(()));
         (net, ada)
@@ -48,6 +61,22 @@ impl Net {
 
     pub fn identity(&mut self) -> Arc<Identity> {
         Arc::new(Identity::generate(&mut self.rng))
+    }
+
+    pub fn switch_on(&mut self, mut worker: User) {
+        self.read(&mut worker);
+        let sessions = Responder::new(worker.identity.clone(), 1000);
+        self.host = Some((worker, sessions));
+    }
+
+    pub fn switch_off(&mut self) -> User {
+        self.host.take().expect("one runs").0
+    }
+
+    /// Every mirror loses its disk at once.
+    pub fn forget(&mut self) {
+        self.mirrors = (0..3).map(|_| open(FakeDisk::new(), &mut self.rng)).collect();
+        self.connect();
     }
 
     pub fn cut_power(&mut self) {
@@ -118,7 +147,11 @@ impl Net {
         change: impl FnOnce(&mut Edit) -> Result<T, EditError>,
     ) -> T {
         self.read(admin);
-        let mut edit = admin.replica.edit(admin.identity.clone(), self.now).expect("no office");
+        if let Some(owed) = admin.replica.owed_edit(self.now) {
+            admin.replica.publish(owed, self.now);
+            self.settle(&mut [admin]);
+        }
+        let mut edit = admin.replica.edit(self.now).expect("no office");
         let value = change(&mut edit).unwrap();
         admin.replica.publish(edit, self.now);
         value
@@ -140,8 +173,10 @@ impl Net {
 
     /// A new identity that has the ticket, and has not used it.
     pub fn holder(&mut self, ticket: &Ticket) -> User {
-        let replica = Replica::new(ticket.membership.clone(), Roster::default(), self.rng.fork());
-        User { identity: self.identity(), replica }
+        let identity = self.identity();
+        let replica =
+            Replica::for_joining(ticket.membership.clone(), identity.clone(), self.rng.fork());
+        User { identity, replica }
     }
 
     pub fn join(&mut self, ticket: &Ticket) -> User {
@@ -159,23 +194,24 @@ impl Net {
         user
     }
 
-    pub fn add_worker(&mut self, admin: &mut User) -> User {
-        let ticket = self.edit(admin, |edit| edit.enrol("seq", HOUR_MS));
+    pub fn add_worker(&mut self, admin: &mut User, name: &str) -> User {
+        let ticket = self.edit(admin, |edit| edit.enrol(name, HOUR_MS));
         self.join(&ticket)
     }
 
     /// Delivers what is sent in a random order, until nobody is busy.
     pub fn settle(&mut self, users: &mut [&mut User]) {
         let (mut flying, give_up_at) = (Vec::new(), self.now.tick + Duration::from_secs(3600));
-        while let Some(due_at) = users.iter().filter_map(|it| it.replica.poll_timeout()).min() {
+        while let Some(due_at) = users
+            .iter()
+            .filter(|it| it.replica.is_busy())
+            .filter_map(|it| it.replica.poll_timeout())
+            .min()
+        {
             assert!(self.now.tick < give_up_at, "they never finish");
             for (who, user) in users.iter_mut().enumerate() {
-                while let Some(command) = user.replica.poll_command() {
-                    match command {
-                        LinkCommand::Send(Datagram { to, data }) => flying
-                            .extend(to.into_iter().map(|(to, head)| (who, to, head, data.clone()))),
-                        _ => user.replica.handle_link(&self.list(), self.now),
-                    }
+                while let Some(Datagram { to, data }) = self.next_query(user) {
+                    flying.extend(to.into_iter().map(|(to, head)| (who, to, head, data.clone())));
                 }
             }
             if flying.is_empty() {
@@ -201,50 +237,109 @@ impl Net {
         }
     }
 
-    /// One query, as a program that ignores the rules would make it.
-    pub fn ask(&mut self, mirror: usize, about: &User, put: Option<Put>) -> Registers {
-        self.try_ask(mirror, about, put, Vec::new()).expect("no answer")
+    /// Answers the user's other commands, up to the next datagram for the mirrors.
+    fn next_query(&mut self, user: &mut User) -> Option<Datagram> {
+        loop {
+            let event = match (user.replica.poll_command()?, &mut self.host) {
+                (LinkCommand::Lookup(at), Some((host, _))) if at == host.identity.address() => {
+                    LinkEvent::Keys(host.identity.public().clone())
+                }
+                (LinkCommand::Lookup(address), _) => LinkEvent::Absent(address),
+                (LinkCommand::Send(datagram), host) => {
+                    let (from @ Route::Service { address, .. }, head) = &datagram.to[0] else {
+                        panic!()
+                    };
+                    let Ok(Envelope::Call(call, opening)) = Envelope::decode(head) else {
+                        return Some(datagram);
+                    };
+                    let Some((host, sessions)) =
+                        host.as_mut().filter(|it| it.0.identity.address() == *address)
+                    else {
+                        user.replica.handle_link(&LinkEvent::Absent(*address), self.now);
+                        continue;
+                    };
+                    let id = call.session;
+                    let head = match sessions.open::<Vec<ClientMessage>>(
+                        (call, opening),
+                        DataDigest::NONE,
+                        &mut self.rng,
+                        |_| (),
+                    ) {
+                        Ok((session, mut messages)) => {
+                            let Some(ClientMessage::Coordinator(call)) = messages.pop() else {
+                                panic!()
+                            };
+                            let Question::Log(offer) = call.question else { panic!() };
+                            let page = Answer::Log(host.replica.answer(
+                                session.address(),
+                                offer,
+                                self.now,
+                            ));
+                            session.seal(
+                                &[WorkerMessage::Coordinator(call.number, page.into())],
+                                DataDigest::NONE,
+                                &mut self.rng,
+                            )
+                        }
+                        Err(_) => Envelope::NoSession(id).encode(),
+                    };
+                    if self.rng.below(100) < self.loss_percent {
+                        continue;
+                    }
+                    LinkEvent::Delivery(Delivery { from: *from, head, data: Default::default() })
+                }
+                _ => self.list(),
+            };
+            user.replica.handle_link(&event, self.now);
+        }
     }
 
-    pub fn try_ask(
-        &mut self,
-        mirror: usize,
-        about: &User,
-        put: Option<Put>,
-        voters: Vec<Address>,
-    ) -> Option<Registers> {
+    /// One query, as a program that ignores the rules would make it.
+    pub fn ask(&mut self, mirror: usize, about: &User, put: Option<Put>) -> Registers {
+        self.try_ask(mirror, about, put).expect("no answer")
+    }
+
+    pub fn try_ask(&mut self, mirror: usize, about: &User, put: Option<Put>) -> Option<Registers> {
         let fleet = about.replica.membership().fleet;
-        let query = Query { fleet, put, known: Vec::new(), successors_of: Vec::new(), voters };
+        let query = Query { fleet, put, known: Vec::new(), successors_of: Vec::new() };
         let (head, data) = (Envelope::FleetQuery(1).encode(), codec::encode(&query).into());
         let answer = self.deliver(mirror, Delivery { from: Route::control(fleet), head, data });
         answer.last().map(|answer| codec::decode(&answer.data).unwrap())
     }
 
-    /// The roster that an administrator would send for this edit, from what they last read. One
-    /// that removes another is told that the mirrors have taken the notice.
-    pub fn seal(&mut self, admin: &mut User, change: impl FnOnce(&mut Edit)) -> SealedRoster {
-        let mut edit = admin.replica.edit(admin.identity.clone(), self.now).unwrap();
-        change(&mut edit);
-        let removed = edit.roster().admins().filter(|it| it.removed).map(|it| it.address);
-        let removed = Vec::from_iter(removed);
+    /// Makes an edit without reading first, and returns its bulletin in place of sending that.
+    pub fn seal<T>(
+        &mut self,
+        admin: &mut User,
+        change: impl FnOnce(&mut Edit) -> T,
+    ) -> (T, Bulletin) {
+        let mut edit = admin.replica.edit(self.now).unwrap();
+        let value = change(&mut edit);
         admin.replica.publish(edit, self.now);
         loop {
-            let Some(LinkCommand::Send(sent)) = admin.replica.poll_command() else { panic!() };
-            let Some(Put::Roster(sealed)) = codec::decode::<Query>(&sent.data).unwrap().put else {
-                panic!()
-            };
-            if removed.iter().all(|&address| sealed.has_removed(address)) {
-                return sealed;
+            if let Some(sent) = self.next_query(admin) {
+                return (
+                    value,
+                    codec::decode::<Query>(&sent.data)
+                        .unwrap()
+                        .put
+                        .unwrap()
+                        .bulletin()
+                        .unwrap()
+                        .clone(),
+                );
             }
-            for (from, head) in sent.to {
-                let Ok(Envelope::FleetQuery(number)) = Envelope::decode(&head) else { panic!() };
-                let taken = Registers { digest: Some(sealed.digest()), ..Registers::default() };
-                let (head, data) =
-                    (Envelope::FleetAnswer(number).encode(), codec::encode(&taken).into());
-                let answer = LinkEvent::Delivery(Delivery { from, head, data });
-                admin.replica.handle_link(&answer, self.now);
-            }
+            self.now.tick = admin.replica.poll_timeout().expect("the edit was refused");
+            admin.replica.handle_timeout(self.now);
         }
+    }
+
+    /// The same, by somebody who keeps it from the coordinator.
+    pub fn forge(&mut self, admin: &mut User, change: impl FnOnce(&mut Edit)) -> Bulletin {
+        let host = self.host.take();
+        let ((), bulletin) = self.seal(admin, change);
+        self.host = host;
+        bulletin
     }
 
     /// Lets a moment pass too, in which the mirror repeats any poll that was lost.
@@ -314,6 +409,10 @@ impl User {
         let mut names: Vec<_> = present.map(|(person, _)| &*person.name).collect();
         names.sort_unstable();
         names
+    }
+
+    pub fn grants(&self, to: &str) -> bool {
+        self.replica.roster().grants().any(|grant| grant.to == to)
     }
 
     pub fn knows(&self, other: &Self) -> bool {

@@ -8,12 +8,12 @@ mod wait;
 
 pub use wait::Wait;
 
-use crate::coordinator::{Line, View};
+use crate::coordinator::View;
 use sealrun_protocol::{
     Address, Identity, JobId, Rng, backoff,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Family, MAX_KEYS, MAX_NAMES, Question, Round,
-        Ruling, Upload,
+        Answer, Batch, Call, Claim, Delay, Done, Family, Line, MAX_KEYS, MAX_NAMES, Question,
+        Round, Ruling, Upload,
     },
     fleet::FactId,
     route::{LinkCommand, LinkEvent},
@@ -114,6 +114,7 @@ pub trait Ledger {
     fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
     /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
+    fn has_orphans(&self) -> bool;
     fn is_unfinished(&self, job: JobId) -> bool;
 }
 
@@ -253,7 +254,7 @@ impl Claimant {
                 (self.turn, self.is_turn_unproven, self.ask_at) = (turn, true, now);
                 return;
             }
-            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) => {
+            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) | Answer::Log(_) => {
                 return self.put_back(flight);
             }
         };
@@ -290,6 +291,7 @@ impl Claimant {
         let mut jobs = Vec::new();
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger)?;
+            batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() {
             batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
             // The key of a job that has ended may have been freed, and must stay so.

@@ -6,12 +6,10 @@
 mod book;
 mod import;
 mod keys;
-mod line;
 mod office;
 mod view;
 
 pub use book::{Book, Office, Record, Subject};
-pub use line::Line;
 pub use view::View;
 
 use keys::Judge;
@@ -125,17 +123,17 @@ impl Coordinator {
     ) -> Reply {
         let turn = *self.turns.entry(worker).or_insert_with(|| self.rng.u64());
         let mut listed = batch.upload.iter().flat_map(|it| it.workers.iter().flatten());
+        let knows_more = batch.has_orphans.is_some()
+            || listed.any(|it| !cx.view.workers.contains_key(&it.ticket));
         if let Some((_, done)) = self.answered.get(&worker).filter(|it| it.0 == number) {
             return Reply::hint(Answer::Done(done.clone()));
-        } else if batch.tickets.is_some_and(|it| it > cx.view.tickets_of(worker).count()) {
-            return Reply::not_now(Delay::Roster);
         } else if !office.is_filled {
             return Reply::not_now(cx.filling());
         } else if batch.turn != turn {
             return Reply::hint(Answer::Turn(turn));
         } else if batch.upload.is_some() && !cx.has_room {
             return Reply::not_now(Delay::Journal);
-        } else if office.is_census && listed.any(|it| !cx.view.workers.contains_key(&it.ticket)) {
+        } else if office.is_census && knows_more {
             return Reply::not_now(Delay::Roster);
         }
         let (records, done) = decide(worker, batch, office, cx, self.rng.u64());
@@ -207,7 +205,7 @@ fn is_within_limits(question: &Question) -> bool {
             frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends)
         }
         Question::Holders(keys) => fit(keys),
-        Question::Fetch(_) | Question::Status => true,
+        Question::Fetch(_) | Question::Status | Question::Log(_) => true,
     }
 }
 
@@ -224,7 +222,10 @@ impl Context<'_> {
         } else if !(self.has_room && self.is_proven) {
             return Some(Delay::Journal);
         }
-        Some(self.book.awaited(office, self.view)).filter(|it| !it.is_empty()).map(Delay::Uploads)
+        let (workers, admins) = (self.book.awaited(office, self.view), &self.view.awaited_admins);
+        let admins =
+            (office.is_census && !admins.is_empty()).then(|| Delay::Administrators(admins.clone()));
+        Some(workers).filter(|it| !it.is_empty()).map(Delay::Uploads).or(admins)
     }
 
     fn filling(&self) -> Delay {

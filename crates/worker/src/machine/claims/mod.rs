@@ -62,6 +62,11 @@ impl Claims {
         }
     }
 
+    /// The name of the coordinator's host.
+    pub fn host(&self) -> Option<&str> {
+        Some(&self.view.as_ref()?.host.name)
+    }
+
     pub fn ask_soon(&mut self) {
         self.claimant.ask_soon();
     }
@@ -387,6 +392,10 @@ impl<D: Disk> Ledger for Worker<D> {
 
     fn has_forgotten(&self) -> bool {
         self.state.forgot_ms.is_some() && !self.may_have_lost_keys()
+    }
+
+    fn has_orphans(&self) -> bool {
+        self.fleet.has_orphans()
     }
 
     fn is_unfinished(&self, job: JobId) -> bool {

@@ -36,9 +36,13 @@ impl Lab {
         let is_new = self.orders.values().all(|order| order.worker != at);
         let succession = if is_new { Succession::to_new_worker } else { Succession::new };
         let (ticket, world) = (self.fleet.ticket(&name(named)), self.world());
-        let succession =
-            succession(&Identity::from_seed(ticket.seed), &world.lab.instruments[at].identity);
-        world.hand_over(SHARED, &ticket, succession);
+        let worker = world.lab.instruments[at].identity.clone();
+        world.hand_over(
+            SHARED,
+            &ticket,
+            succession(&Identity::from_seed(ticket.seed), &worker),
+            worker,
+        );
         self.fleet.wait_for_laptops()?;
         let settings = format!("fleet = '{}'{SETTINGS}", ticket.membership);
         let config = Config::parse(&settings).expect("valid");
@@ -51,6 +55,12 @@ impl Lab {
     pub fn appoint(&mut self, admin: usize, at: usize, recover: bool) -> Result<(), Violation> {
         self.begin_to_appoint(admin, at, recover);
         self.fleet.wait_for_laptops().map(|()| self.announce())
+    }
+
+    /// A recovery by Ada, after which Bob runs the command that it waits for.
+    pub fn recover(&mut self, at: usize) -> Result<(), Violation> {
+        self.appoint(ADA, at, true)?;
+        self.fleet.edit(BOB, |_| Ok(Confirmed::default()))
     }
 
     pub fn begin_to_appoint(&mut self, admin: usize, at: usize, recover: bool) {
@@ -79,8 +89,10 @@ impl Lab {
             _ => None,
         };
         let Holder { worker, name, .. } = self.ask(&question, holder)?;
-        self.fleet
-            .edit(ADA, move |it| it.free(worker, vec![name]).map(|()| Confirmed::default()))?;
+        self.fleet.edit(ADA, move |it| {
+            it.free(worker, vec![name]);
+            Ok(Confirmed::default())
+        })?;
         self.announce_to(self.host());
         self.ask(&question, |answer| holder(answer).filter(|it| it.is_freed).map(|it| it.claim))
     }
@@ -90,7 +102,8 @@ impl Lab {
         let world = self.world();
         world.everyone().into_iter().for_each(|who| world.boot_later(who, 100));
         self.fleet.wait_for_laptops()?;
-        for admin in [BOB, ADA] {
+        // Each may only be shown the other's recovery, which waits for them, by the other's command.
+        for admin in [BOB, ADA, BOB] {
             self.fleet.edit(admin, |_| Ok(Confirmed::default()))?;
         }
         self.announce();
@@ -104,8 +117,11 @@ impl Lab {
     }
 
     pub fn announce_to(&mut self, at: usize) {
-        let news = [ADA, BOB].map(|admin| ClientMessage::Fleet(0, self.roster(admin).marks()));
-        self.world().tell_instrument(at, news.into());
+        let world = self.world();
+        let replicas =
+            [ADA, BOB].into_iter().filter_map(|admin| world.fleet.laptops[admin].replica());
+        let news = replicas.map(|it| ClientMessage::Fleet(0, it.mark())).collect();
+        world.tell_instrument(at, news);
     }
 
     /// Repeats Ada's question until the answer is of use.
