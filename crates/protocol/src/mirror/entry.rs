@@ -106,7 +106,7 @@ impl<'a> Entry<'a> {
         bytes[0] |= Self::SIGNED;
         bytes[1..5].copy_from_slice(&(len as u32).to_be_bytes());
         bytes.extend(seal(&bytes));
-        bytes.extend(worker.sign(Label::Entry, &Hash::of(&bytes).0).0);
+        bytes.extend(worker.sign(Label::JournalEntry, &Hash::of(&bytes).0).0);
         bytes
     }
 
@@ -117,7 +117,7 @@ impl<'a> Entry<'a> {
     /// Whether this worker wrote every byte of it.
     pub fn is_signed_by(&self, worker: &KeyProof) -> bool {
         let verifies = |(signed, signature): (&[u8], &[u8; 64])| {
-            worker.verify(Label::Entry, &Hash::of(signed).0, &Signature(*signature)).is_ok()
+            worker.verify(Label::JournalEntry, &Hash::of(signed).0, &Signature(*signature)).is_ok()
         };
         self.has_signature() && self.bytes.split_last_chunk().is_some_and(verifies)
     }
