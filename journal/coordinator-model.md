@@ -37,7 +37,23 @@ on seeing a later appointment: a move of an unfinished census could still outran
   either. Its keys can then run again. One test keeps that trace.
 - `fleet free` of a spent key, and `--without`, are a person's word. The models excuse what follows from them.
 
-The models leave out the roster's own edits, clocks, uploads in several parts, and liveness.
+The models leave out left edits, clocks, uploads in several parts, and liveness.
+
+## The roster's log
+
+`edits.rs` came with [the log](roster-log.md). It has two administrators, two hosts, a ticket with two holders, and a person who is
+replaced and revoked. Any party's log can be shown to any other. Besides one start, it demands that a ticket lets one holder in, and that once
+`fleet revoke` has named a time, no coordinator confirms a roster with that person's access. `offices.rs` keeps its sets of edits, since
+they allow every fork that a log does. So the limit of the upgrade above is narrower in the product, where a census asks each administrator.
+
+With three appointments, the ticket's search has 43,228,660 states and the person's 14,645,518. They pass in five minutes, so CI has two appointments.
+
+It was written after a review had found [six faults](bugs/lies-about-the-rosters-log.md), with those fixed, and its first run found two more:
+- A census waited for every administrator but its author, who may herself hold orphans that the relay keeps from the new host.
+- A recovery at the same host kept the invitations, although a hidden move had let another host spend them.
+
+The wait for administrators also blunted older tests. In the simulator's stories of a recovery, the second administrator never answered, so the
+coordinator stayed shut whether or not it waited for the workers. Those stories now waive him.
 
 ## The simulator
 

@@ -21,7 +21,8 @@ SCRATCH = ROOT / "target" / "mutants"
 UNMUTATED = SCRATCH / "unmutated"
 BROKEN_PROMISE = re.compile(r"^seed (\d+): ((?:P\d|custody|truth|access|progress): .*)$", re.MULTILINE)
 LARGEST_BATCH = 2000
-PACKAGE = ["-q", "--profile", "sim", "-p", "sealrun-sim", "--target-dir", str(SCRATCH / "target")]
+PROFILE = ["-q", "--profile", "sim", "--target-dir", str(SCRATCH / "target")]
+PACKAGE = [*PROFILE, "-p", "sealrun-sim"]
 STORIES = ["cargo", "test", *PACKAGE, "--lib"]
 
 
@@ -77,8 +78,9 @@ def hunt(seeds: int, threads: int, start: int = 0, step: int = 1) -> str | None:
 
 
 def tell(story: str) -> str | None:
-    """Returns how a scripted story fails."""
-    ran = subprocess.run([*STORIES, story], cwd=SCRATCH, capture_output=True, text=True)
+    """Returns how a scripted story fails. One that is not the simulator's begins with Cargo's options."""
+    command = ["cargo", "test", *PROFILE, *story.split()] if story.startswith("-") else [*STORIES, story]
+    ran = subprocess.run(command, cwd=SCRATCH, capture_output=True, text=True)
     if "running 1 test\n" not in ran.stdout:
         print(f"{ran.stderr}no single story is called {story}", file=sys.stderr)
         return None

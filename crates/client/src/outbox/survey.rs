@@ -134,6 +134,22 @@ impl Survey {
         self.save(self.covered.clone().unwrap_or_default(), own, End::Final, parked)
     }
 
+    pub fn is_final(&self, name: &Name, extent: Extent) -> bool {
+        self.covered.as_ref().and_then(|it| it.get(name))
+            == Some(&Cover { extent, end: End::Final })
+    }
+
+    /// A final segment has been abridged. [`Survey::save_again`] should follow.
+    pub fn note_final(&mut self, name: &Name, extent: Extent) {
+        self.covered
+            .get_or_insert_default()
+            .insert(name.clone(), Cover { extent, end: End::Final });
+    }
+
+    pub fn save_again(&self, own: (&Name, Extent), parked: &[Parked]) -> Result<()> {
+        self.save(self.covered.clone().unwrap_or_default(), own, End::Open, parked)
+    }
+
     fn save(
         &self,
         mut covered: Covered,
@@ -163,20 +179,20 @@ impl Changes {
             let (extent, header) = (segment.extent()?, segment.header()?);
             let merged = self.covered.get(name);
             let merged = merged.filter(|it| it.end != End::Torn && segment.begins_with(it.extent));
-            let scan = segment.scan(merged.map_or(HEADER_BYTES, |it| it.extent.size), header)?;
-            segment.sync()?;
+            let from = merged.map_or(HEADER_BYTES, |it| it.extent.size);
             // Earlier releases kept no trace of a name that was removed, so only their last segment
             // says which there are.
             let is_outdated = name.writer.is_none() && Some(name.number) < self.last_unnamed;
             let mut workers = Vec::new();
-            for (at, record) in scan.records {
+            let scan = segment.visit(from, header, |at, record| {
                 let Some(job) = record.job() else {
                     workers.extend((!is_outdated).then_some(record));
-                    continue;
+                    return;
                 };
                 gains.jobs.extend(seen.insert(job).then_some(job));
                 gains.unsynced.extend((at >= header.synced && record.is_vital()).then_some(job));
-            }
+            })?;
+            segment.sync()?;
             gains.workers.extend(Some(workers).filter(|it| !it.is_empty()));
             let end = match scan.end == extent.size {
                 false => End::Torn,

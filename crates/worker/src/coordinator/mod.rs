@@ -7,6 +7,9 @@ mod book;
 mod import;
 mod keys;
 mod office;
+mod table;
+#[cfg(test)]
+mod tests;
 mod view;
 
 pub use book::{Book, Office, Record, Subject};

@@ -43,8 +43,10 @@ fn a_recovery_waits_for_a_ticket_whose_use_is_hidden() -> Told {
     lab.use_ticket(0)?;
     let key = lab.spend(0)?;
     lab.turn_off(0);
+    lab.turn_off(HUB);
     lab.hide_all_since(&past);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
+    lab.waive("seq2")?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -59,7 +61,7 @@ fn withdrawing_a_ticket_whose_use_is_hidden_frees_no_key() -> Told {
         lab.turn_off(0);
         lab.hide_all_since(&past);
         lab.fleet.edit(ADA, |edit| edit.remove_worker("seq0").map(|_| Default::default()))?;
-        lab.appoint(ADA, 1, true)?;
+        lab.recover_without_bob(1)?;
         lab.idle(10)?;
         if moves {
             lab.fleet.edit(ADA, |edit| {
@@ -84,7 +86,7 @@ fn a_recovery_waits_for_a_worker_that_only_the_old_host_knows() -> Told {
     let key = lab.spend(0)?;
     lab.turn_off(0);
     lab.hide_all_since(&past);
-    lab.appoint(ADA, 1, true)?;
+    lab.recover_without_bob(1)?;
     lab.expect_taken_in_the_end(1, key)
 }
 
@@ -98,7 +100,7 @@ fn a_recovery_that_moves_still_waits_for_a_hidden_worker() -> Told {
     lab.announce_to(HUB);
     lab.idle(2)?;
     lab.hide_all_since(&past);
-    lab.appoint(ADA, HUB, true)?;
+    lab.recover_without_bob(HUB)?;
     lab.idle(40)?;
     lab.appoint(ADA, 1, false)?;
     lab.expect_taken_in_the_end(1, key)
@@ -119,7 +121,7 @@ fn only_one_of_two_moves_gets_the_keys() -> Told {
         lab.run(1, key);
         lab.idle(30)?;
         lab.repair_roster()?;
-        lab.appoint(ADA, 1, true)?;
+        lab.recover_without_bob(1)?;
         lab.expect_taken_in_the_end(1, key)?;
     }
     Ok(())
@@ -156,4 +158,12 @@ fn a_coordinator_that_notices_a_gap_asks_every_worker() -> Told {
     lab.idle(30)?;
     lab.end_pauses(1);
     lab.expect_taken_in_the_end(1, key)
+}
+
+impl Lab {
+    /// A wait for him would hide whether the census also waits for the workers.
+    fn recover_without_bob(&mut self, at: usize) -> Told {
+        self.appoint(ADA, at, true)?;
+        self.fleet.edit(ADA, |edit| edit.waive(0, "bob").map(|()| Default::default()))
+    }
 }
