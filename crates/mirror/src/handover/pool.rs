@@ -53,6 +53,10 @@ impl Pool {
         &self.nodes
     }
 
+    pub fn mirrors(&self) -> impl Iterator<Item = Address> {
+        self.mirrors.iter().flatten().copied()
+    }
+
     pub fn lists(&self, mirror: Address) -> bool {
         self.mirrors.contains(&Some(mirror))
     }

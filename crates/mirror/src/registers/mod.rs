@@ -136,11 +136,6 @@ impl Keeper {
         self.has_merged() && !self.peers.is_alone() && self.peers.are_all_voting()
     }
 
-    /// Whether that mirror has been one of the relay's, as far as this one has seen.
-    pub fn has_known(&self, mirror: Address) -> bool {
-        self.standing.mirrors.values().chain(&self.standing.replaced).any(|&it| it == mirror)
-    }
-
     /// The slot whose sync every answer must await.
     pub fn newest_slot(&self) -> Option<Address> {
         self.changes.newest

@@ -21,6 +21,8 @@ use std::{
 /// A log may have one tag for this many of its bytes, so that its quota bounds their memory too. A
 /// job takes several times as much for each of its tags.
 const BYTES_PER_TAG: u64 = 256;
+/// Far more mirrors than can come and go while one handover is undecided.
+const MAX_LISTED: usize = 1024;
 
 #[derive(Default, Encode, Decode)]
 pub struct Index {
@@ -35,6 +37,9 @@ pub struct Index {
     /// The last doubt of the store for which the host has vouched.
     #[n(3)]
     pub vouched: Option<u64>,
+    /// The relay's mirrors, past and present, oldest first. A half-signed set may name any of them.
+    #[n(4)]
+    listed: Option<Vec<Address>>,
     /// Still to be carried out. A checkpoint waits for that, and a restart finds the later ones.
     #[cbor(skip)]
     pub releases: Vec<(Address, Release)>,
@@ -122,6 +127,12 @@ impl Index {
             self.workers.values_mut().filter(unproven).for_each(|it| it.level_since = Some(doubt));
             return Ok(());
         }
+        if let Record::Change(mirror, Change::Listed) = record {
+            let listed = self.listed.get_or_insert_default();
+            listed.push(*mirror);
+            listed.drain(..listed.len().saturating_sub(MAX_LISTED));
+            return Ok(());
+        }
         let (worker, live) = (self.workers.entry(*address).or_default(), &mut self.live);
         let used_bytes = worker.used_bytes();
         let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
@@ -194,7 +205,8 @@ impl Index {
                 return Ok(());
             }
             Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),
-            Record::Change(_, Change::Deny(_) | Change::Vouch(_)) | Record::End => {}
+            Record::Change(_, Change::Deny(_) | Change::Vouch(_) | Change::Listed)
+            | Record::End => {}
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
@@ -219,6 +231,10 @@ impl Index {
         let len = |segment| closed.get(segment).map_or(end.offset, |&len| len);
         let fits = live.iter().all(|(segment, &bytes)| bytes <= len(segment).into());
         workers_add_up && fits && live == self.live
+    }
+
+    pub fn was_listed(&self, mirror: Address) -> bool {
+        self.listed.as_ref().is_some_and(|all| all.contains(&mirror))
     }
 
     pub fn live_bytes(&self) -> u64 {

@@ -91,6 +91,9 @@ pub enum Change {
     /// A fill has made good the log that was dropped, even if that was longer.
     #[n(10)]
     Refilled,
+    /// The relay has listed the mirror whose address stands in place of a worker's.
+    #[n(11)]
+    Listed,
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }
