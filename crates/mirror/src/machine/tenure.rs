@@ -99,6 +99,7 @@ impl<D: Disk> Mirror<D> {
             if before.tenure().sealed.is_none() {
                 self.steward.hasten(worker, now.tick + SEAL_PATIENCE);
             }
+            self.save_pool()?;
             self.store.add(&Record::Change(worker, Change::Acceptor(acceptor.into(), None)))?;
             self.review(worker, now)?;
         }
