@@ -155,7 +155,7 @@ impl<D: Disk> Mirror<D> {
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
-        self.note_pool(event, now)?;
+        self.note_pool(event, now);
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
         self.audits.handle_link(event);

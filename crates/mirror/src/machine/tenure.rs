@@ -115,4 +115,14 @@ impl<D: Disk> Mirror<D> {
             is_restored: has_gone_back(self.restore, log.and_then(|it| it.level_since)),
         }
     }
+
+    /// A newcomer may be lost, and so unlisted, by the time that this mirror is asked to sign for it.
+    fn save_pool(&mut self) -> Result<(), Error> {
+        for mirror in self.pool.mirrors() {
+            if !self.store.index.was_listed(mirror) {
+                self.store.add(&Record::Change(mirror, Change::Listed))?;
+            }
+        }
+        Ok(())
+    }
 }
