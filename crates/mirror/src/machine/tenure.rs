@@ -99,6 +99,7 @@ impl<D: Disk> Mirror<D> {
             if before.tenure().sealed.is_none() {
                 self.steward.hasten(worker, now.tick + SEAL_PATIENCE);
             }
+            self.save_pool()?;
             self.store.add(&Record::Change(worker, Change::Acceptor(acceptor.into(), None)))?;
             self.review(worker, now)?;
         }
@@ -113,5 +114,15 @@ impl<D: Disk> Mirror<D> {
             term: log.map_or(0, |it| it.ballot.term),
             is_restored: has_gone_back(self.restore, log.and_then(|it| it.level_since)),
         }
+    }
+
+    /// A newcomer may be lost, and so unlisted, by the time that this mirror is asked to sign for it.
+    fn save_pool(&mut self) -> Result<(), Error> {
+        for mirror in self.pool.mirrors() {
+            if !self.store.index.was_listed(mirror) {
+                self.store.add(&Record::Change(mirror, Change::Listed))?;
+            }
+        }
+        Ok(())
     }
 }
