@@ -20,17 +20,10 @@ use std::time::Duration;
 const CASES: usize = 32;
 
 impl<D: Disk> Mirror<D> {
-    pub(super) fn note_pool(&mut self, event: &LinkEvent, now: Now) -> Result<(), Error> {
-        if !self.pool.handle_link(event) && *event != LinkEvent::Up {
-            return Ok(());
+    pub(super) fn note_pool(&mut self, event: &LinkEvent, now: Now) {
+        if self.pool.handle_link(event) || *event == LinkEvent::Up {
+            self.look_at_every_log(now.tick);
         }
-        self.look_at_every_log(now.tick);
-        for mirror in self.pool.mirrors() {
-            if !self.store.index.was_listed(mirror) && !self.store.is_starved() {
-                self.store.add(&Record::Change(mirror, Change::Listed))?;
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn look_at_every_log(&mut self, at: Duration) {
