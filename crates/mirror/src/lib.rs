@@ -9,21 +9,31 @@ pub mod blobs;
 mod calls;
 pub mod census;
 mod checks;
+mod handover;
 mod host;
 mod left;
 mod machine;
 mod mailbox;
 mod origin;
+mod policy;
 mod registers;
 mod space;
 mod standing;
 mod store;
 mod survey;
 
-pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run};
+pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run, vouch};
 pub use left::LeftQuota;
-pub use machine::{Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
+pub use machine::{
+    Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER, Vouched,
+};
 pub use standing::Standing;
+
+/// What mirrors say to each other in a handover, so that the simulator can delay and forge it.
+pub mod wire {
+    pub use crate::handover::{Ask, Body, Message, Tell, Topic};
+    pub use crate::survey::Message as Signed;
+}
 
 use std::{io, path::PathBuf, time::Duration};
 
@@ -61,6 +71,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     pub workers: u64,
+    /// Those whose journals have yet to be shown current, after a reboot or a restore.
+    pub doubted_workers: u64,
     pub entries: u64,
     /// The size of the entries that are still needed.
     pub live_bytes: u64,
@@ -93,12 +105,14 @@ pub enum Error {
     Locked(PathBuf),
     #[error(
         "a sync of the mirror's disk has failed, so its store may lack what it shows. Repair or \
-         replace the disk, delete {}, and start it again. Its workers will fill it",
+         replace the disk, delete {}, and start it again. It will be filled anew",
         .0.display()
     )]
     FailedSync(PathBuf),
     #[error("no mirror has run in {}: check --dir", .0.display())]
     NoFolder(PathBuf),
+    #[error("no mirror is running in {}: start it, and run the command again", .0.display())]
+    NotRunning(PathBuf),
     #[error("run this as the account that owns {}, or while the mirror is running", .0.display())]
     OtherOwner(PathBuf),
     #[error("the running mirror did not carry out the command; run it again: {0}")]

@@ -6,16 +6,19 @@ mod census;
 mod copies;
 mod dispatch;
 mod doubt;
+mod fills;
+mod handovers;
 mod left;
 mod locate;
 mod maintenance;
 mod reclaim;
+mod tenure;
 
 pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 
 pub use access::Download;
-pub use doubt::Memos;
 pub(crate) use doubt::has_gone_back;
+pub use doubt::{Memos, Vouched};
 
 use crate::{
     Error, Settings, Stats,
@@ -23,6 +26,7 @@ use crate::{
     blobs::{Blobs, Gate},
     census::Census,
     checks::Checks,
+    handover::{Fills, Pool, Steward},
     left::Left,
     registers::{self, Keeper},
     space::Space,
@@ -62,6 +66,9 @@ pub struct Mirror<D> {
     reviews: census::Reviews,
     left: Left,
     surveyor: Surveyor,
+    pool: Pool,
+    steward: Steward,
+    fills: Fills<fills::Waiter>,
     downloads: VecDeque<(Download, Option<Clearance>)>,
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
@@ -99,6 +106,9 @@ impl<D: Disk> Mirror<D> {
             reviews: Default::default(),
             downloads: VecDeque::new(),
             surveyor: Surveyor::new(identity.address(), settings.lost_mirrors.clone(), rng.fork()),
+            pool: Pool::new(identity.address()),
+            steward: Steward::new(rng.fork()),
+            fills: Fills::new(identity.address(), rng.fork()),
             identity,
             rng,
             cleaner: Cleaner::default(),
@@ -145,6 +155,7 @@ impl<D: Disk> Mirror<D> {
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
+        self.note_pool(event, now);
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
         self.audits.handle_link(event);
@@ -185,6 +196,7 @@ impl<D: Disk> Mirror<D> {
             self.store.log.start_sync();
         }
         self.advance_surveys(now)?;
+        self.advance_handovers(now)?;
         self.checks.handle_timeout(now.tick);
         self.audit(now)?;
         self.serve_checked(now)?;
@@ -209,6 +221,7 @@ impl<D: Disk> Mirror<D> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])
+            .chain([self.steward.poll_timeout(), self.poll_fill_timeout()])
             .flatten()
             .chain(self.surveyor.poll_timeout())
             .min()
@@ -246,6 +259,7 @@ impl<D: Disk> Mirror<D> {
         self.restore = restore;
         self.registers.set_restore(restore);
         self.begin_audits();
+        self.look_at_every_log(Duration::ZERO);
     }
 
     /// The bytes kept for each worker that has a place.
@@ -274,8 +288,10 @@ impl<D: Disk> Mirror<D> {
         let is_journal = |(address, log): &(&Address, &Worker)| {
             log.bytes > 0 && !registers::is_register(log) && !is_tray(address)
         };
+        let journals = || index.workers.iter().filter(is_journal);
         Stats {
-            workers: index.workers.iter().filter(is_journal).count() as u64,
+            workers: journals().count() as u64,
+            doubted_workers: journals().filter(|it| it.1.is_in_doubt(self.restore)).count() as u64,
             has_vote: self.registers.has_vote(),
             entries: index.workers.values().map(|worker| worker.entries().len() as u64).sum(),
             live_bytes: index.live_bytes(),

@@ -6,8 +6,9 @@
 //! The number is the length of the result's bytes, or else stands for one of the other [`Part`]s.
 
 use sealrun_protocol::{
+    KeyProof,
     mailbox::Slip,
-    mirror::{Entry, Tombstone},
+    mirror::{Entry, Tombstone, parse_tombstone},
 };
 use std::ops::Range;
 
@@ -48,13 +49,26 @@ impl<'a> Parcel<'a> {
         let parts = forms.as_chunks().0.iter().map(|&form| {
             let mut take = |len| rest.split_off(..len);
             Some(match u32::from_be_bytes(form) {
-                RELEASED => Part::Released(take(size_of::<Tombstone>())?.try_into().ok()?),
+                RELEASED => Part::Released(parse_tombstone(take(size_of::<Tombstone>())?)?),
                 KEPT => Part::Kept(u64::from_be_bytes(take(8)?.try_into().ok()?)),
                 WITHHELD => Part::Withheld,
                 len => Part::Bytes(take(len as usize)?),
             })
         });
         Some((Self { entry, parts: parts.collect::<Option<_>>()? }, rest))
+    }
+
+    /// How many of the first parcels have entries of which this worker wrote every byte. They are
+    /// linked, so only the last signature is checked.
+    pub fn count_signed(mut bytes: &[u8], worker: &KeyProof) -> usize {
+        let (mut count, mut last) = (0, None::<Entry>);
+        while let Some((Parcel { entry, .. }, rest)) = Parcel::parse(bytes)
+            && entry.has_signature()
+            && last.is_none_or(|last| last.link() == entry.previous)
+        {
+            (count, last, bytes) = (count + 1, Some(entry), rest);
+        }
+        if last.is_some_and(|last| last.is_signed_by(worker)) { count } else { 0 }
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

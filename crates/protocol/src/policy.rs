@@ -17,6 +17,7 @@ use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
     compat::{self, Verbatim},
     fleet::GrantTag,
+    handover::SetId,
     mailbox::{ByteTag, Deposit, Slip},
 };
 use minicbor::{Decode, Decoder, Encode, bytes::ByteArray, decode};
@@ -30,7 +31,7 @@ pub struct Policy {
     /// Of the entry that holds it.
     #[n(0)]
     pub version: Version,
-    /// The members. While they change there are two sets, and a majority of each is needed.
+    /// The members. An earlier release named two sets during a change, and a majority of each is needed.
     #[n(1)]
     pub members: Vec<Vec<Seat>>,
     /// Whatever restricts belongs here. A mirror may skip any other field that it does not know.
@@ -39,6 +40,15 @@ pub struct Policy {
     /// Those that have left the set, and serve their blobs until the members have them.
     #[n(3)]
     pub former: Option<Vec<Seat>>,
+    /// That of the members. A chain with a later one knows better. Earlier releases wrote none.
+    #[n(4)]
+    pub set: Option<SetId>,
+    /// A log that ends here needs nothing older than this.
+    #[n(5)]
+    pub first_seq: Option<u64>,
+    /// Stands for the entries from there on that an earlier release wrote, and so did not sign.
+    #[n(6)]
+    pub unsigned: Option<Hash>,
 }
 
 /// A member, and its node unless the lab runs it.
@@ -141,6 +151,7 @@ pub struct SignedPolicy {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
+#[expect(clippy::large_enum_variant, reason = "its envelope boxes it")]
 pub enum Message {
     #[n(0)]
     Question(#[n(0)] Question),
@@ -166,6 +177,9 @@ pub struct Question {
     /// The blob that is to be served.
     #[n(5)]
     pub blob: Option<BlobId>,
+    /// The newest that the asker knows. It is sent the chain to any later one.
+    #[n(6)]
+    pub set: Option<SetId>,
 }
 
 /// Why somebody should get a backup, where a policy alone cannot say.
@@ -192,6 +206,12 @@ pub struct Word {
     /// It knows of no policy after this one.
     #[n(1)]
     pub newest: Version,
+    /// Nor of a set after this one.
+    #[n(6)]
+    pub set: Option<SetId>,
+    /// It has sealed that set, whose successor may have a later policy by now.
+    #[n(7)]
+    pub is_sealed: Option<bool>,
     /// It has dropped the log, or was restored, and so may have forgotten a policy.
     #[n(2)]
     pub is_lost: bool,

@@ -49,7 +49,7 @@ fn only_the_flaws_fail(promise: &'static str, flaws: &[Flaw], scenario: Scenario
 #[test]
 fn a_clone_misses_no_commit_while_one_member_is_replaced() {
     let flaws =
-        [CallsNameNoSet, AppendWhileSealed, SealNotSynced, FirstLogIsCopied, ReceiptBeforeCopy];
+        [RepliesNameNoSet, SealedMemberCounts, SealNotSynced, FirstLogIsCopied, ReceiptBeforeCopy];
     fail(ONE_HISTORY, &flaws, &moving("BCD"));
     holds(Scenario { leaves_one_unfilled: true, ..moving("BCD") });
 }
@@ -124,6 +124,23 @@ mod large {
 
     #[test]
     #[ignore = "large"]
+    fn sealed_and_former_members_and_newcomers_may_take_votes_and_entries() {
+        for scenario in [
+            Scenario { leaves_one_unfilled: true, ..moving("BCD") },
+            Scenario { has_leader: false, ..moving("BCD") },
+            moving("CDE"),
+            Scenario { may_reboot: sets(&["ABC"]), ..moving("ABC") },
+            with_one_copy(Proposers::Mirrors, with_faults(2, "A", "B", moving("BCD"))),
+            Scenario { faults: 2, may_reclaim: Set::of("BD"), ..moving("BCD") },
+            Scenario { fills_in_parts: true, ..with_faults(1, "A", "", moving("BCD")) },
+            trusting(1, moving("ABD")),
+        ] {
+            holds(Scenario { stray_calls: true, ..scenario });
+        }
+    }
+
+    #[test]
+    #[ignore = "large"]
     fn mirrors_race_a_leader_that_counts_a_member_that_doubts() {
         holds(trusting(1, Scenario { starts: 1, ..rivals() }));
     }
@@ -186,12 +203,18 @@ mod large {
         only_the_flaws_fail(ONE_HISTORY, &[TermNotCopied], scenario);
     }
 
-    /// A limit: the restored member may be the only one that both ballots have heard.
+    /// The restored member may be the only one that both ballots have heard.
     #[test]
     #[ignore = "large"]
-    fn a_leader_that_does_so_twice_must_remember_its_first_offer() {
-        let steps = violation(trusting(2, Scenario { starts: 1, ..rivals() }), ONE_SUCCESSOR);
-        println!("{:?}", steps.expect("the model's leader forgets it"));
+    fn a_leader_that_does_so_twice_must_outbid_itself() {
+        let scenario = Scenario {
+            starts: 1,
+            first_sends_nothing: true,
+            ballots: 3,
+            first_set_only: true,
+            ..rivals()
+        };
+        only_the_flaws_fail(ONE_SUCCESSOR, &[LeaderForgetsBallot], trusting(2, scenario));
     }
 
     #[test]

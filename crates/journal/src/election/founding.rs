@@ -4,12 +4,14 @@ use super::fetch::claims_better;
 use crate::{
     log::Log,
     manifest::{Manifest, Member, contains},
-    mirrors::{Mirrors, REPLICATION_FACTOR},
+    mirrors::{Mirrors, REPLICATION_FACTOR, is_past},
 };
-use sealrun_protocol::{Address, mirror::Position};
+use sealrun_protocol::{Address, handover::SetId, mirror::Position};
 use sealrun_storage::Disk;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
+/// How long a new epoch waits for a majority of three mirrors before it makes do with one.
+const FOUNDER_PATIENCE: Duration = Duration::from_secs(5);
 /// More than any set of members has.
 const MAX_SUCCESSORS: usize = 16;
 pub(crate) const SILENT_MIRROR_ADVICE: &str = "Bring them back. Only if one is gone for good, have the relay's host run \
@@ -68,7 +70,7 @@ pub(super) fn all_were_tried(mirrors: &Mirrors) -> bool {
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
-    losses: &Losses,
+    (losses, set): (&Losses, SetId),
     patience_spent: bool,
 ) -> Option<String> {
     if !mirrors.directory.is_listed() {
@@ -90,7 +92,8 @@ pub(super) fn doubt<D: Disk>(
     let gone = Vec::from_iter(members.filter(|m| mirrors.is_gone(m)).map(|m| m.address));
     addresses.retain(|address| !mirrors.dead.contains(address) && !gone.contains(address));
     let is_fresh = |address| mirrors.peers.get(address).is_some_and(|p| p.answered > losses.call);
-    let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a);
+    let is_ahead = |address| mirrors.peers.state(address).is_some_and(|it| is_past(it, set));
+    let cleared = |&a: &Address| is_fresh(a) && !claims_better(log, mirrors, a) && !is_ahead(a);
     let name = |&address: &Address| match nodes.iter().find(|node| node.holds(address)) {
         Some(node) => format!("node {:?} ({address})", node.name),
         None => address.to_string(),
@@ -112,7 +115,14 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
     }
     let listed = mirrors.directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
     let listed = Vec::from_iter(listed.filter(|mirror| !mirrors.dead.contains(&mirror.address)));
-    let answering = listed.iter().filter(|it| mirrors.peers.is_answering(it.address)).count();
+    // One that has just answered may only be slow to sync its vote.
+    let is_near = |address| {
+        let peer = mirrors.peers.get(address).filter(|peer| peer.state.is_some());
+        peer.is_some_and(|it| {
+            !it.is_silent() || !mirrors.peers.clock.reached(it.heard_at + FOUNDER_PATIENCE)
+        })
+    };
+    let answering = listed.iter().filter(|it| is_near(it.address)).count();
     let size = if listed.len() >= REPLICATION_FACTOR && answering > REPLICATION_FACTOR / 2 {
         REPLICATION_FACTOR
     } else {
@@ -145,6 +155,10 @@ pub(super) fn successors_of(
         let retired = state.retired_in.map(|term| (term, state.retired_at.unwrap_or(u64::MAX)));
         let retired =
             state.successors.iter().filter(|_| retired.map_or(is_member(address), is_news));
+        // A proven chain knows better than a mirror that left its set long ago.
+        let is_outdated =
+            state.tenure.is_some_and(|it| Some(it.set) <= mirrors.sets.newest().max(manifest.set));
+        let retired = retired.filter(|_| !is_outdated);
         let redirect = state.redirect.iter().filter(|to| is_news(to.at)).map(|to| &to.members);
         all.extend(retired.chain(redirect).flat_map(|named| named.iter().take(MAX_SUCCESSORS)));
     }

@@ -21,6 +21,8 @@ use std::{
 
 /// The wait before a request that was answered, but had no effect, is put again.
 const FIRST_BACKOFF: Duration = Duration::from_millis(500);
+/// Commits wait while a new member says that it is still copying.
+const HANDOVER_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_REQUEST_COPIES: usize = 8;
 
 pub(crate) struct Peers {
@@ -214,15 +216,18 @@ impl Peers {
             return;
         }
         let peer = self.peers.entry(mirror.address).or_default();
-        let due = match &peer.request {
+        let (is_waiting, oldest_call) = (peer.is_waiting(), peer.oldest_call());
+        let due = match &*peer.slot(&message) {
             // Under steady appends the mirror is never idle, so a lost copy shows by later replies.
             Some(open @ Request { answered_at: None, .. }) => {
-                !peer.is_waiting() || open.is_overtaken(peer)
+                !is_waiting || oldest_call > open.calls.back().copied()
             }
             Some(Request { message: last, answered_at: Some(at), answers, .. })
                 if *last == message =>
             {
-                self.clock.reached(*at + backoff(FIRST_BACKOFF, answers - 1, self.heartbeat))
+                let is_handover = matches!(message, ToMirror::Handover(_));
+                let first = if is_handover { HANDOVER_BACKOFF } else { FIRST_BACKOFF };
+                self.clock.reached(*at + backoff(first, answers - 1, self.heartbeat))
             }
             _ => true,
         };
@@ -230,7 +235,7 @@ impl Peers {
             return;
         }
         let call = self.send(&[mirror], &message, Bytes::new());
-        let slot = &mut self.peers.entry(mirror.address).or_default().request;
+        let slot = self.peers.entry(mirror.address).or_default().slot(&message);
         slot.take_if(|request| request.message != message);
         let calls = VecDeque::new();
         let request = slot.get_or_insert(Request { message, calls, answered_at: None, answers: 0 });
@@ -249,8 +254,9 @@ impl Peers {
         for mirror in mirrors {
             let peer = self.peers.entry(mirror.address).or_default();
             if peer.session.is_none() {
-                // Malformed keys leave the call unsent, so the mirror counts as silent.
-                peer.session = Initiator::new(&self.identity, &mirror.keys, &mut self.rng).ok();
+                // Unknown or malformed keys leave the call unsent, so the mirror counts as silent.
+                let open = |keys| Initiator::new(&self.identity, keys, &mut self.rng).ok();
+                peer.session = mirror.keys.as_ref().and_then(open);
                 peer.state_counter = None;
             }
             if let Some(session) = &mut peer.session {

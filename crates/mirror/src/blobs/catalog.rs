@@ -36,6 +36,10 @@ pub type Key = (Address, BlobId);
 pub struct Catalog {
     pub over_quota: HashSet<Address>,
     pub gate: Gate,
+    /// Blobs that are short of copies. They are not new work, so no institute's quota holds them.
+    pub repairs: BTreeSet<Key>,
+    /// Workers that have moved away, and whose blobs here are to go.
+    pub given_up: BTreeSet<Address>,
     pub folder: Arc<dyn Folder>,
     pub damaged: Arc<Mutex<Damaged>>,
     limits: Limits,
@@ -99,6 +103,8 @@ impl Catalog {
         let mut catalog = Self {
             over_quota,
             gate,
+            repairs: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             folder,
             damaged: Arc::default(),
             limits,
@@ -123,6 +129,10 @@ impl Catalog {
                         *lock(&entry.held.pieces) = pieces(0..PieceFile::count(file.len));
                     }
                 });
+                // A power cut may have undone its new name, and a survey passes over what is not whole.
+                if stored::is_partial(&file) && stored::has_last_piece(&*folder, blob, &file) {
+                    catalog.scan(worker, blob, PieceFile::count(file.len));
+                }
             }
             // A crash left these without their blobs.
             readers.iter().for_each(|(&blob, stray)| readers::remove(&*folder, blob, stray));
@@ -196,6 +206,16 @@ impl Catalog {
         left.filter(|&&key| !self.is_named(key, 0)).copied().collect()
     }
 
+    pub fn next_given_up(&mut self) -> Option<Key> {
+        loop {
+            let worker = *self.given_up.first()?;
+            if let Some(blob) = self.list(worker, BlobId::default()).next() {
+                return Some((worker, blob));
+            }
+            self.given_up.pop_first();
+        }
+    }
+
     fn is_named(&self, (tray, blob): Key, pieces: u32) -> bool {
         self.trays.get(&tray).and_then(|tray| tray.1.get(&blob)).is_some_and(|&most| pieces <= most)
     }
@@ -211,6 +231,10 @@ impl Catalog {
         let used = self.used_by(worker);
         let quota = if self.over_quota.contains(&worker) { 0 } else { self.limits.quota_bytes };
         quota.saturating_add(overdraft.min(quota)).saturating_sub(used).min(self.spare_bytes(now))
+    }
+
+    pub fn room_for_repairs(&mut self, worker: Address, now: Duration) -> u64 {
+        self.limits.quota_bytes.saturating_sub(self.used_by(worker)).min(self.spare_bytes(now))
     }
 
     /// Free space, less the reserve and what is promised to workers that are still sending.
@@ -251,11 +275,15 @@ impl Catalog {
         if needed == 0 {
             return true;
         }
+        let (is_repair, charge) = (self.repairs.contains(&key), if take { needed } else { 0 });
+        let room = self.room_with(worker, bytes(item.overdraft.unwrap_or(0)), now);
+        let room = if is_repair { self.room_for_repairs(worker, now).max(room) } else { room };
         let fits = (!is_tray(&worker) || self.is_named(key, item.count))
-            && needed <= self.room_with(worker, bytes(item.overdraft.unwrap_or(0)), now)
-            && self
-                .worker_of(worker)
-                .is_some_and(|it| self.gate.admits(it, if take { needed } else { 0 }));
+            && needed <= room
+            && self.worker_of(worker).is_some_and(|it| self.gate.admits(it, charge) || is_repair);
+        if take || !fits {
+            self.repairs.remove(&key);
+        }
         if fits && take {
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));
@@ -293,6 +321,13 @@ impl Catalog {
 
     pub fn folder_of(&self, worker: Address) -> Arc<dyn Folder> {
         self.folder.child(&worker.to_string())
+    }
+
+    /// A file that cannot be read is left for the scrub.
+    fn scan(&mut self, worker: Address, blob: BlobId, count: u32) {
+        if let Some(Ok(held)) = self.get(worker, blob).map(|it| it.stored.write(count, &[])) {
+            self.written(worker, blob, &held);
+        }
     }
 
     fn insert(&mut self, (worker, blob): Key) {

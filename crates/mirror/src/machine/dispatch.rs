@@ -58,7 +58,6 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
-                self.review_reliance(now)?;
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;
@@ -103,7 +102,10 @@ impl<D: Disk> Mirror<D> {
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
         let is_redirect = matches!(call, ToMirror::Redirect(_));
         let wall_ms = (call == ToMirror::Probe).then_some(now.wall_ms);
-        let left = match &call {
+        let served = match &call {
+            ToMirror::Handover(request) => {
+                Some((self.serve_workers_request(caller, request, now)?, Vec::new()))
+            }
             ToMirror::Left(ballot, from, done) => {
                 Some(self.serve_left(caller, (*ballot, *from, done.clone()))?)
             }
@@ -113,13 +115,14 @@ impl<D: Disk> Mirror<D> {
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
+            mirror: self.identity.address(),
             caller,
             number,
             room,
             is_repair: self.space.is_repairing(&caller),
             restore: self.restore,
         };
-        let Some((answer, data)) = left.or(context.serve(call, &delivery.data)?) else {
+        let Some((answer, data)) = served.or(context.serve(call, &delivery.data)?) else {
             return self.reject();
         };
         let is_full = answer == Answer::Full;
@@ -142,7 +145,7 @@ impl<D: Disk> Mirror<D> {
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {
-            worker.heard_ms = self.store.index.uptime_ms;
+            (worker.heard_ms, worker.called_at) = (self.store.index.uptime_ms, Some(now.tick));
         }
         let session = self.sessions.get_mut(&id).expect("just used");
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);

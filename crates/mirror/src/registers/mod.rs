@@ -9,16 +9,15 @@
 
 mod old_claims;
 mod peers;
-mod reliance;
 mod standing;
 mod values;
 
-pub use reliance::Reliance;
 pub use values::{has_lost_access, has_removed, is_register};
 
 use crate::{
     Error,
     calls::is_new_redirect,
+    machine::has_gone_back,
     store::{Change, Record, Store},
 };
 use old_claims::OldClaims;
@@ -47,11 +46,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Bounds the time that checking one page's signatures takes.
 const VALUES_PER_PAGE: usize = 128;
 
-type Page = (Vec<Value>, Vec<Redirect>, Reliance);
+type Page = (Vec<Value>, Vec<Redirect>);
 
 pub struct Keeper {
-    /// Of this mirror's own left items.
-    pub reliance: Reliance,
     standing: Standing,
     /// What the disk has of that.
     saved: Option<Standing>,
@@ -98,9 +95,8 @@ impl Keeper {
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
         let redirected = store.index.workers.iter().filter(|(_, log)| log.redirect.is_some());
         redirected.for_each(|(&worker, _)| changes.note(worker));
-        let (peers, reliance) = (Peers::new(own, rng), Reliance::default());
+        let peers = Peers::new(own, rng);
         Ok(Self {
-            reliance,
             standing,
             saved,
             restore: None,
@@ -120,17 +116,25 @@ impl Keeper {
         self.restore = restore;
     }
 
+    /// Gives back the vote that reboots have taken. Returns `false` if a known restore has.
+    pub fn vouch<D: Disk>(&mut self, store: &mut Store<D>) -> Result<bool, Error> {
+        if has_gone_back(self.restore, self.standing.restore) {
+            return Ok(self.peers.is_alone());
+        }
+        self.standing.restore = self.restore;
+        // Its peers did not count what they have read of it so far.
+        self.changes.run = self.changes.run.wrapping_add(1);
+        self.save(store).map(|_| true)
+    }
+
     /// A node with no peers votes only for as long as it has none: they may have yet to dial it.
     pub fn has_vote(&self) -> bool {
         self.has_merged() || self.peers.is_alone()
     }
 
-    /// Whether every listed node answers and has a vote, and no left item needs every disk.
+    /// Whether every listed node answers and has a vote.
     pub fn may_lose_a_disk(&self) -> bool {
-        self.has_merged()
-            && !self.peers.is_alone()
-            && self.peers.are_all_voting()
-            && self.peers.can_spare_a_disk(&self.reliance)
+        self.has_merged() && !self.peers.is_alone() && self.peers.are_all_voting()
     }
 
     /// The slot whose sync every answer must await.
@@ -194,7 +198,7 @@ impl Keeper {
         if !self.peers.awaits(nonce) {
             return Ok(None);
         }
-        let Ok((page, redirects, reliance)) = codec::decode::<Page>(data) else {
+        let Ok((page, redirects)) = codec::decode::<Page>(data) else {
             return Ok(None);
         };
         for to in redirects.into_iter().take(VALUES_PER_PAGE) {
@@ -222,7 +226,7 @@ impl Keeper {
                 return Ok(None);
             }
         }
-        self.peers.handle_page(&message, reliance, now.tick);
+        self.peers.handle_page(&message, now.tick);
         Ok(None)
     }
 
@@ -340,7 +344,6 @@ impl Keeper {
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
         let (mut page, mut bytes, mut count) = (Page::default(), 0, 0);
-        page.2 = self.reliance.clone();
         while count < VALUES_PER_PAGE
             && let Some(((slot, seq), after)) = self.next_value(cursor)
         {

@@ -5,18 +5,24 @@ use super::{
     record::{Change, Location, Place, Placement, Record},
     results::Results,
 };
-use crate::Error;
+use crate::{Error, machine::has_gone_back};
 use minicbor::{Decode, Encode};
+use sealrun_handover::Acceptor;
 use sealrun_protocol::{
     Address,
     mailbox::{ByteTag, Slip},
     mirror::{Ballot, Position, Redirect, Release},
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// A log may have one tag for this many of its bytes, so that its quota bounds their memory too. A
 /// job takes several times as much for each of its tags.
 const BYTES_PER_TAG: u64 = 256;
+/// Far more mirrors than can come and go while one handover is undecided.
+const MAX_LISTED: usize = 1024;
 
 #[derive(Default, Encode, Decode)]
 pub struct Index {
@@ -28,6 +34,12 @@ pub struct Index {
     /// How long this store has been served in all. Unlike a wall clock, it cannot jump.
     #[n(2)]
     pub uptime_ms: u64,
+    /// The last doubt of the store for which the host has vouched.
+    #[n(3)]
+    pub vouched: Option<u64>,
+    /// The relay's mirrors, past and present, oldest first. A half-signed set may name any of them.
+    #[n(4)]
+    listed: Option<Vec<Address>>,
     /// Still to be carried out. A checkpoint waits for that, and a restart finds the later ones.
     #[cbor(skip)]
     pub releases: Vec<(Address, Release)>,
@@ -80,6 +92,12 @@ pub struct Worker {
     /// The last doubt of the store under which its policy was shown to be current.
     #[n(16)]
     pub audited_since: Option<u64>,
+    /// `None` until the worker, or another mirror, has shown a chain.
+    #[n(17)]
+    pub acceptor: Option<Box<Acceptor>>,
+    /// The tick of the worker's last call, if there has been one since the mirror started.
+    #[cbor(skip)]
+    pub called_at: Option<Duration>,
     /// What it used when it went past its room in order to free some.
     #[cbor(skip)]
     pub overdrawn_from: Option<u64>,
@@ -103,6 +121,18 @@ impl Index {
         else {
             return Ok(());
         };
+        if let &Record::Change(_, Change::Vouch(doubt)) = record {
+            self.vouched = Some(doubt);
+            let unproven = |log: &&mut Worker| !has_gone_back(Some(doubt), log.level_since);
+            self.workers.values_mut().filter(unproven).for_each(|it| it.level_since = Some(doubt));
+            return Ok(());
+        }
+        if let Record::Change(mirror, Change::Listed) = record {
+            let listed = self.listed.get_or_insert_default();
+            listed.push(*mirror);
+            listed.drain(..listed.len().saturating_sub(MAX_LISTED));
+            return Ok(());
+        }
         let (worker, live) = (self.workers.entry(*address).or_default(), &mut self.live);
         let used_bytes = worker.used_bytes();
         let index_of = |seq| worker.index_of(seq).ok_or_else(|| damage_at(at.place()));
@@ -156,6 +186,9 @@ impl Index {
                 worker.drop_entries(.., live);
                 (worker.last, worker.successors) = (Position::default(), Some(successors.clone()));
             }
+            Record::Change(_, Change::Refilled) => {
+                (worker.dropped, worker.successors, worker.retired_in) = (None, None, None);
+            }
             Record::Change(_, Change::Recovery(owner, envelope)) => {
                 worker.recovery = Some(Recovery { owner: *owner, envelope: envelope.clone() });
             }
@@ -165,8 +198,15 @@ impl Index {
                 worker.audited_since = Some(*doubt);
                 return Ok(());
             }
+            // Mirrors hand over without the worker, which stays unheard.
+            Record::Change(_, Change::Acceptor(acceptor, level)) => {
+                (worker.acceptor, worker.changed_at) = (Some(acceptor.clone()), at.place());
+                worker.level_since = level.or(worker.level_since);
+                return Ok(());
+            }
             Record::Change(_, Change::Redirect(to)) => worker.redirect = Some(to.clone().into()),
-            Record::Change(_, Change::Deny(_)) | Record::End => {}
+            Record::Change(_, Change::Deny(_) | Change::Vouch(_) | Change::Listed)
+            | Record::End => {}
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
@@ -193,6 +233,10 @@ impl Index {
         workers_add_up && fits && live == self.live
     }
 
+    pub fn was_listed(&self, mirror: Address) -> bool {
+        self.listed.as_ref().is_some_and(|all| all.contains(&mirror))
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.workers.values().map(Worker::used_bytes).sum()
     }
@@ -207,6 +251,16 @@ impl Worker {
     /// One that has only left a redirect here has none.
     pub fn has_place(&self) -> bool {
         self.redirect.is_none() || self.ballot != Ballot::default() || self.bytes > 0
+    }
+
+    /// Whether the log has gone without its worker's word, and not to other mirrors.
+    pub fn is_reclaimed(&self) -> bool {
+        self.bytes == 0 && self.successors.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// Whether that doubt of the store has yet to be settled for this log.
+    pub fn is_in_doubt(&self, doubt: Option<u64>) -> bool {
+        doubt.is_some() && doubt != self.level_since
     }
 
     pub fn lacks_from(&self) -> Option<u64> {

@@ -8,6 +8,7 @@
 //! An entry with results has 16 added to its kind, and the table of its [`Cells`] ends the payload.
 
 use minicbor::{Decode, Encode};
+use sealrun_handover::Acceptor;
 use sealrun_parcel::{Cells, Row};
 use sealrun_protocol::{
     Address, codec,
@@ -81,6 +82,18 @@ pub enum Change {
     /// Under this doubt of the store, the other members have shown the worker's policy to be current.
     #[n(7)]
     Audit(#[n(0)] u64),
+    /// The host has vouched for the whole store under this doubt. It names no worker.
+    #[n(8)]
+    Vouch(#[n(0)] u64),
+    /// With any doubt of the store that its newest set ends.
+    #[n(9)]
+    Acceptor(#[n(0)] Box<Acceptor>, #[n(1)] Option<u64>),
+    /// A fill has made good the log that was dropped, even if that was longer.
+    #[n(10)]
+    Refilled,
+    /// The relay has listed the mirror whose address stands in place of a worker's.
+    #[n(11)]
+    Listed,
     #[n(40)]
     Redirect(#[n(0)] Redirect),
 }

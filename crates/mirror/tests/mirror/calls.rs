@@ -1,8 +1,9 @@
 use crate::rig::{Chain, Rig, append, ballot, small};
+use sealrun_parcel::{Parcel, Part};
 use sealrun_protocol::{
     Address, Envelope,
     mailbox::Message,
-    mirror::{Answer, Ballot, MirrorState, Redirect, ToMirror},
+    mirror::{Answer, Ballot, Clear, Entry, MirrorState, Redirect, Release, ToMirror},
     route::{Delivery, LinkCommand, LinkEvent, Route},
 };
 use std::time::Duration;
@@ -183,4 +184,40 @@ fn a_restore_is_reported_to_each_worker_until_that_one_has_made_it_good() {
     assert_eq!([0, 1].map(|who| rig.state(who).restored), [None, Some(7)]);
     rig.mirror.set_restore(Some(8));
     assert_eq!(rig.state(0).restored, Some(8));
+}
+
+#[test]
+fn the_hosts_word_ends_the_doubt_of_reboots_but_not_of_a_known_restore() {
+    let (mut rig, doubt) = (Rig::new(small()), |boot: u64, restore: u64| boot << 32 | restore);
+    for who in [0, 1] {
+        rig.call(who, append(1, false), &Chain::default().grown(1, 1, 40).data(1, 1));
+    }
+    rig.mirror.set_restore(Some(doubt(1, 7)));
+    rig.call(0, ToMirror::Level(ballot(1), doubt(1, 7)), &[]);
+    rig.mirror.set_restore(Some(doubt(2, 7)));
+    assert_eq!(rig.mirror.vouch().unwrap(), sealrun_mirror::Vouched::ButForARestore);
+    assert_eq!([0, 1].map(|who| rig.state(who).is_vouched), [Some(true), None]);
+
+    rig.disk.power_loss(0);
+    rig.reopen().unwrap();
+    rig.mirror.set_restore(Some(doubt(2, 7)));
+    assert_eq!([0, 1].map(|who| rig.state(who).restored), [None, Some(doubt(2, 7))]);
+    rig.mirror.set_restore(Some(doubt(3, 7)));
+    let state = rig.state(0);
+    assert_eq!((state.restored, state.is_vouched), (Some(doubt(3, 7)), None));
+}
+
+#[test]
+fn a_tombstone_of_zeros_does_not_pass_for_damage_of_the_store() {
+    let release = [Release { seq: 1, index: 0, tombstone: [0; 16] }.encode()];
+    for (part, releases) in [(Part::Bytes(&[5; 900]), &release[..]), (Part::Released([0; 16]), &[])]
+    {
+        let (mut rig, mut data) = (Rig::new(small()), Vec::new());
+        let clear = Clear { digests: &[[1; 16]], releases, ..Clear::default() };
+        let entry = [Entry::header_of(1, 1, Default::default(), clear, 40), vec![1; 40]].concat();
+        Parcel { entry: Entry::parse(&entry).unwrap().0, parts: vec![part] }.write(&mut data);
+        rig.send(0, append(1, false), &data).and_then(|()| rig.sync()).unwrap();
+        rig.pass(Duration::from_secs(30)).unwrap();
+        assert!(rig.reopen().is_ok());
+    }
 }

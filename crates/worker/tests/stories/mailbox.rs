@@ -204,6 +204,20 @@ fn a_greeting_costs_no_entry_and_a_late_key_gets_what_waited_for_it() {
 }
 
 #[test]
+fn a_deletion_withdraws_the_deposit_of_a_job_that_expires_in_the_same_step() {
+    // A large result makes the trim wait, which would otherwise remove the deposit too.
+    let (mut bench, _) = crate::recovery::exited_then_restarted();
+    let job = bench.run_keyed(OWNER, "sequence", "K");
+    bench.pass(7 * DAY - HOUR);
+    assert!(bench.is_deposited(job));
+    bench.now.tick += 4 * HOUR;
+    bench.now.wall_ms += 4 * HOUR.as_millis() as u64;
+    bench.ask(OWNER, ClientMessage::Delete(job));
+    assert_eq!(bench.worker.status().jobs, 1);
+    assert!(!bench.is_deposited(job));
+}
+
+#[test]
 fn readers_in_pages_outlast_a_trim_and_obey_a_revocation() {
     let mut bench = Bench::new();
     let mut rng = sealrun_protocol::Rng::seeded(2);

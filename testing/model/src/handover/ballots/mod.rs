@@ -37,7 +37,13 @@ pub struct Scenario {
     pub one_copy_at_a_time: bool,
     /// Whether a running worker counts the appends of a member that has rebooted.
     pub counts_rebooted: bool,
+    /// Whether votes and entries also arrive where they do not count. That takes some eight times
+    /// the states.
+    pub stray_calls: bool,
     pub ballots: usize,
+    /// Whether they are all rivals for the first set, and the worker's are kept for it. That makes
+    /// a search smaller.
+    pub first_set_only: bool,
     pub proposers: Proposers,
     /// Unless this is 0, the worker runs only so many, as a leader, and counts members that doubt.
     pub trusting_ballots: usize,
@@ -74,8 +80,8 @@ pub enum Proposers {
 /// A simpler rule, which the model must show to be wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// A member of the new set serves a call that was meant for the old one.
-    CallsNameNoSet,
+    /// A worker counts a member of the new set in the old one.
+    RepliesNameNoSet,
     /// A member counts as sure whatever its boot.
     NoDoubt,
     /// A member that a handover has filled never doubts again.
@@ -88,8 +94,8 @@ pub enum Flaw {
     AnyBootCounts,
     /// A round needs fewer replies as soon as a member is lost.
     LossCountsMidRound,
-    /// A sealed member still takes votes and entries.
-    AppendWhileSealed,
+    /// A worker counts the votes and entries of a sealed member.
+    SealedMemberCounts,
     /// A restart forgets a seal.
     SealNotSynced,
     /// A member signs under a lower ballot than it has promised.
@@ -116,6 +122,8 @@ pub enum Flaw {
     PoolShrinks,
     /// A leader that counts members that doubt fills the new set without its own log.
     LeaderOffersNoLog,
+    /// Such a leader bids only above what its present voters have promised.
+    LeaderForgetsBallot,
     /// A proposer offers its own set, whatever its quorum has signed.
     NoAdoption,
     /// There are no ballots, and a member signs for one set only.
@@ -151,6 +159,10 @@ pub enum Step {
     },
     /// A leader takes a new view, and counts afresh.
     Recount {
+        start: u8,
+    },
+    /// A leader keeps its term in the newest set.
+    Follow {
         start: u8,
     },
     Commit {
@@ -243,7 +255,7 @@ impl Model for Scenario {
                 rules.at_once || world.can_go_on(rules)
             }),
             Property::sometimes("every ballot opens a set", |rules: &Self, world: &World| {
-                usize::from(world.newest) == rules.ballots
+                usize::from(world.newest) == if rules.first_set_only { 1 } else { rules.ballots }
             }),
             Property::sometimes("a later set commits", |rules: &Self, world: &World| {
                 rules.starts == usize::from(rules.has_leader)

@@ -58,7 +58,7 @@ impl World {
     pub(super) fn proposer_steps(&self, rules: &Scenario, steps: &mut Vec<Step>) {
         for (ballot, it) in (0..).zip(&self.proposers[..rules.ballots]) {
             if it.phase == Phase::Unused {
-                for set in 0..=self.newest {
+                for set in 0..=if rules.first_set_only { 0 } else { self.newest } {
                     steps.push(Step::Open { ballot, set, by_worker: false });
                     if rules.proposers == Proposers::MirrorsOrWorker {
                         steps.push(Step::Open { ballot, set, by_worker: true });
@@ -114,6 +114,17 @@ impl World {
                 self.proposers.iter().filter(|it| it.is_worker).count() < rules.trusting_ballots,
             )?;
             log = Some(self.leaders_log(set)?);
+            // Each of a leader's rounds ends the one before it, and outbids that.
+            for (earlier, it) in (0..).zip(&mut self.proposers).filter(|(_, it)| it.is_worker) {
+                require(earlier < ballot || rules.has(Flaw::LeaderForgetsBallot))?;
+                require(it.phase != Phase::Certified)?;
+                it.has_ended = true;
+            }
+        }
+        if !is_worker && rules.first_set_only {
+            let others =
+                self.proposers.iter().filter(|it| it.phase != Phase::Unused && !it.is_worker);
+            require(others.count() + rules.trusting_ballots < rules.ballots)?;
         }
         let is_mirror = !is_worker && rules.proposers != Proposers::Anybody;
         *self.proposer(ballot) = Proposer {
