@@ -78,6 +78,7 @@ fn a_part_of_another_machines_segment_is_not_shortened() -> Result<()> {
     let [mut one, mut other] = disks.each_ref().map(|it| Program::start(it, &user, dice.rng()));
     one.turn(day(0), |it| end(it, &user, 0, WAYS[0]))?;
     tool.copy_all();
+    Tool::new(disks.iter().map(|it| outbox(it).child("saved")), true).copy_all();
     one.turn(day(0), |it| end(it, &user, 1, None))?;
     other.turn(day(31), |_| Ok(()))?;
     tool.copy_all();
