@@ -39,7 +39,10 @@ keeper is a shim.
 | [Leaving jobs](leaving-jobs.md) | Where a request waits while its worker is off, how the worker hears of it, and what that costs. |
 | [The all-clear](all-clear.md) | When a node may say that a disk can go. |
 | [Mirrors copy to each other](mirrors-copy-to-each-other.md) | How a lost copy is made again while its worker is off. |
-| [Handovers](handovers.md) | How mirrors are to move an absent worker's journal. Designed, and not built. |
+| [Handovers](handovers.md) | How a journal passes to new mirrors, with or without its worker. |
+| [Mirrors act alone](mirrors-act-alone.md) | When mirrors hand a journal over by themselves, and how long that takes. |
+| [Zones and sizes](zones-and-sizes.md) | How copies are placed. |
+| [Outcomes after a gap](outcomes-after-a-gap.md) | What a recovered worker may sign. |
 | [A stop needs fresh proof](a-stop-needs-fresh-proof.md) | When a worker's folder can be thrown away. |
 
 ## Messages and the relay
@@ -78,6 +81,8 @@ keeper is a shim.
 | Entry | What it settles |
 |---|---|
 | [The outbox](client-outbox.md) | A durable list of jobs that processes share and that opens quickly. |
+| [Copies of a home](copies-of-a-home.md) | Files that only one machine writes, and how they are merged. |
+| [Large bodies in a home](large-bodies-in-a-home.md) | What is read on demand, and what is dropped. |
 | [Finding out what was lost](client-loss-detection.md) | Retries that do not add to a slow worker's load. |
 | [Questions and collecting](questions-and-collecting.md) | Questions that send nothing, reports of collected results, and a false `NoSuchJob`. |
 | [A small, quick program](small-and-quick.md) | Where a short command's time and an idle worker's memory go. |
@@ -98,6 +103,7 @@ keeper is a shim.
 | [Registers that merge forwards](registers.md) | How rosters, successions and tokens outlive absent nodes and new disks. |
 | [One run in a fleet](claims.md) | How workers claim a reagent's key on the mirrors, and what that costs. |
 | [The coordinator](coordinator.md) | Why a lab's own machine gives out a fleet's keys, in place of those claims. |
+| [The roster's log](roster-log.md) | Why the coordinator orders a fleet's changes. |
 | [A fleet](fleet.md) | How one laptop manages many workers through a relay that is not trusted. |
 | [Colleagues, history and pauses](colleagues-and-history.md) | Who else may read a job, how jobs are listed, and what a resume ends. |
 | [Shared keys](shared-keys.md) | Which keys are one key, and where an uncollected result waits. |
@@ -145,7 +151,8 @@ keeper is a shim.
 |---|---|
 | [The simulator](simulator-findings.md) | Faults in elections, changes of members, repairs and the outbox. |
 | [The simulator's reach](simulator-reach.md) | How it came to run links, the outbox, sheets and real files, what that found, and what it leaves out. |
-| [The model of handovers](handover-model.md) | How their design was checked before it is built. |
+| [The model of handovers](handover-model.md) | How their rules were checked. |
+| [Checks of handovers](handover-checks.md) | What the simulator, the lab and the outside check found. |
 | [The coordinator's model](coordinator-model.md) | How the coordinator was checked, and the second runs that this found. |
 | [The lab](lab-findings.md) | Faults under overload and loss, on real processes. |
 | [Measuring scale](scale.md) | Ten times the customer and its first collapse, shards, the perfect broker, and capacity. |
