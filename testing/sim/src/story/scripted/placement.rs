@@ -1,6 +1,6 @@
 //! Stories of a cluster whose nodes share zones, or whose disks fill.
 
-use super::{HOUR, witnesses::SECOND};
+use super::{HOUR, WORKER, witnesses::SECOND};
 use crate::{
     Promise, Violation,
     checker::Owed,
@@ -38,6 +38,44 @@ fn a_log_and_its_result_leave_a_full_disk() -> Result<(), Violation> {
         story.world.set_space(full, Space { size: 1 << 40, used: 1 << 40 });
         story.wait_for_a_move(&owed, |members| !members.contains(&full))?;
         story.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn mirrors_move_a_result_off_a_full_disk_while_its_worker_is_off() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed) = Story::with_a_large_result(seed)?;
+        story.world.add_node();
+        story.world.run_for(90 * SECOND)?;
+        story.world.switch_off(WORKER);
+        story.world.run_for(300 * SECOND)?;
+        let full = story.holders(&owed)[0];
+        story.world.set_space(full, Space { size: 1 << 40, used: 1 << 40 });
+        story.world.run_for(300 * SECOND)?;
+        let holders = story.holders(&owed);
+        require(!holders.contains(&full), Promise::Progress, "the data does not move")?;
+        require(holders.len() > 1, Promise::Custody, "a move has cost a copy")?;
+        story.world.switch_on(WORKER);
+        story.calm()?;
+        story.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_was_off_while_zones_were_added_starts_with_its_old_one_dark()
+-> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed) = Story::with_a_large_result(seed)?;
+        story.world.switch_off(WORKER);
+        story.grow_into_zones()?;
+        story.world.run_for(300 * SECOND)?;
+        (0..3).for_each(|node| story.world.switch_off(Who::Node(node)));
+        let is_kept = story.holders(&owed).iter().any(|&node| ZONES[node] != "a");
+        require(is_kept, Promise::Custody, "the result went dark with one zone")?;
+        story.world.switch_on(WORKER);
+        story.run_a_new_job()?;
     }
     Ok(())
 }
