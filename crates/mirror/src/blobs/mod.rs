@@ -153,11 +153,16 @@ impl Blobs {
     /// it now and then, once the mirror has been [given](crate::Mirror::set_blobs) this store. It blocks.
     pub fn drop_unwanted(&self) -> io::Result<()> {
         let unnamed = self.catalog().unnamed();
-        let given_up = std::iter::from_fn(|| self.catalog().next_given_up());
-        unnamed
-            .into_iter()
-            .chain(given_up)
-            .try_for_each(|(at, blob)| self.remove(at, blob).map(drop))
+        unnamed.into_iter().try_for_each(|(tray, blob)| self.remove(tray, blob).map(drop))?;
+        for (worker, blob) in std::iter::from_fn(|| self.catalog().next_given_up()) {
+            self.remove(worker, blob)?;
+            // The log goes next, and then nothing would delete a blob that a power cut brought back.
+            if self.catalog().list(worker, BlobId::default()).next().is_none() {
+                let folder = self.catalog().folder_of(worker);
+                unless_missing(folder.sync_names())?;
+            }
+        }
+        Ok(())
     }
 
     /// These workers get no room for a new blob.
