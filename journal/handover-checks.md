@@ -19,8 +19,11 @@ its sender or its recipient.
 | Two copies of a worker each finished a sealed set, and each one's fill evicted the other's. | 1 of 1,200 | No commits |
 | A left item that one member alone had taken was copied only at the hourly survey. | 1 of 1,000 | A late all-clear |
 | A mirror that was filled for a move that never came kept its left items. | 1 of 1,000 | A drain never ended |
+| The member that was to copy a left input lacked the item that names it. | 1 of 1,000 | No all-clear |
+| A former member that was restored got back items that had long been read. | 1 of 1,000 | A drain never ended |
 
-All are mended. None was in the ballots, and no seed started a job twice.
+All are mended, though a restored former member keeps any old blobs until `relay reclaim`.
+None was in the ballots, and no seed started a job twice.
 
 ## Mutants
 

@@ -31,8 +31,10 @@ pub(super) struct Reviews {
 impl<D: Disk> Mirror<D> {
     /// Visits every worker that is short, so call it for reports and not for each message.
     pub fn census(&self, now: Now) -> Report {
+        let mut with_items = self.left.workers();
+        with_items.retain(|&worker| !self.surveyor.has_moved(worker));
         let are_registers_copied = self.registers.may_lose_a_disk();
-        Report { are_registers_copied, ..self.census.report(&self.left.workers(), now.tick) }
+        Report { are_registers_copied, ..self.census.report(&with_items, now.tick) }
     }
 
     /// The institute of each worker, by which the census names it.

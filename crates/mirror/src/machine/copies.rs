@@ -25,8 +25,9 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn are_copies_made(&self, worker: Address) -> bool {
-        // One that was filled and never became a member makes no survey, and has only the members' items.
-        let after = (!self.surveyor.watches(worker)).then_some(Name::Item(Hash([u8::MAX; 32])));
+        // One that is not relied on has only items that the members have, or that the worker has read.
+        let after =
+            (!self.surveyor.is_relied_on(worker)).then_some(Name::Item(Hash([u8::MAX; 32])));
         self.surveyor.is_settled(worker) || self.holdings(worker, after, 1).is_empty()
     }
 

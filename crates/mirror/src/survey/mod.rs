@@ -153,8 +153,14 @@ impl Surveyor {
         self.rounds.values().map(Round::poll_timeout).chain(self.next_begins_at()).min()
     }
 
-    pub fn watches(&self, worker: Address) -> bool {
-        self.workers.contains_key(&worker)
+    /// False once its own policy, or a member, has said that the worker does without this mirror.
+    pub fn is_relied_on(&self, worker: Address) -> bool {
+        self.workers.contains_key(&worker) && !self.has_moved(worker)
+    }
+
+    /// A worker does without a former member only once it has decided all that was left there.
+    pub fn has_moved(&self, worker: Address) -> bool {
+        self.workers.get(&worker).is_some_and(|it| it.short == Some(0) && it.settled.is_none())
     }
 
     /// Whether it lacks a copy, or may.

@@ -4,7 +4,7 @@
 
 use super::{Holding, Name, Page};
 use crate::blobs::Want;
-use sealrun_protocol::{Address, BlobId, Hash, policy::date_of, quorum};
+use sealrun_protocol::{Address, BlobId, Hash, left::is_tray, policy::date_of, quorum};
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
     pieces::pieces,
@@ -37,6 +37,7 @@ impl Plan {
             }
         }
         let mut plan = Self { next, ..Self::default() };
+        let mut unheld = Vec::new();
         for (name, copies) in all {
             // A file that was cut short looks whole to its own mirror.
             let count = copies.values().map(|it| it.count).max().unwrap_or(0);
@@ -44,7 +45,13 @@ impl Plan {
             let sources = Vec::from_iter(whole.map(|(&mirror, _)| mirror));
             let held = sources.iter().filter(|it| members.contains(it)).count();
             let lacking = quorum::size(members.len()).saturating_sub(held);
-            let Some(&first) = sources.first().filter(|_| lacking > 0) else { continue };
+            let Some(&first) = sources.first() else { continue };
+            if lacking == 0 {
+                if let (Name::Item(id), false) = (name, copies.contains_key(&own)) {
+                    unheld.push((first, id));
+                }
+                continue;
+            }
             plan.short += 1;
             let has_room = |mirror: &Address| {
                 let room = pages.get(mirror).map(|page| page.room);
@@ -80,6 +87,10 @@ impl Plan {
                 }
             }
         }
+        // A left input is taken only beside the item that names it, which may be any of these.
+        if plan.blobs.iter().any(|want| is_tray(&want.owner)) {
+            unheld.into_iter().for_each(|(from, id)| plan.items.entry(from).or_default().push(id));
+        }
         plan
     }
 }
@@ -114,6 +125,18 @@ mod tests {
         };
         assert_eq!(taken(0), [0, 0, 19]);
         assert!(matches!(taken(u64::MAX), [0, b @ (1..), c @ (1..)] if b + c == 19));
+    }
+
+    #[test]
+    fn the_taker_of_a_left_input_also_takes_the_items_that_it_lacks() {
+        let holding = |name, count| Holding { name, count, is_whole: true, readers: vec![] };
+        let (id, tray) = (Hash([7; 32]), sealrun_protocol::left::tray(MEMBERS[0], MEMBERS[1]));
+        let (item, input) =
+            (holding(Name::Item(id), 0), holding(Name::Blob(tray, BlobId([1; 16])), 1));
+        let pages = [(vec![item.clone(), input], 0), (vec![item], 0), (vec![], u64::MAX)];
+        let [.., taker] =
+            plans(pages.map(|(holdings, room)| Page { holdings, is_last: true, room }));
+        assert_eq!((taker.blobs.len(), taker.items), (1, [(MEMBERS[0], vec![id])].into()));
     }
 
     #[test]

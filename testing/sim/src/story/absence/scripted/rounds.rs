@@ -88,6 +88,23 @@ fn a_later_ballot_decides_the_same_set() -> Told {
     it.finish()
 }
 
+/// The all-clear may be a second old, and a move for balance may have begun since.
+#[test]
+fn mirrors_finish_a_half_signed_handover_whose_newcomer_has_lost_its_disk() -> Told {
+    let (mut it, members @ [a, ..]) = Absence::settled(0, 4)?;
+    it.world().switch_off(WORKER);
+    it.drain(a);
+    it.stall(|it| it.stage == Stage::Sign && it.to != it.from)?;
+    it.world().set_draining(a, false);
+    it.replace_disk((0..4).find(|node| !members.contains(node)).expect("one is no member"));
+    it.run_for(A_WHILE)?;
+    members.into_iter().for_each(|node| it.world().stop(Who::Node(node), Stop::Kill));
+    it.world().mail.held.clear();
+    it.await_all_clear()?;
+    it.world().install(0, Site::empty());
+    it.finish()
+}
+
 #[test]
 fn no_member_signs_under_a_ballot_that_was_outbid() -> Told {
     let (mut it, [a, ..]) = Absence::settled(0, 4)?;
