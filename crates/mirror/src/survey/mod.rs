@@ -47,6 +47,7 @@ struct Watched {
     /// How many blobs and left items lack a copy. `None` until a round has ended since the last news.
     short: Option<u64>,
     settled: Option<Hash>,
+    has_moved: bool,
     due_at: Duration,
     /// Rounds in a row that have found things no better.
     retries: u32,
@@ -70,7 +71,7 @@ impl Surveyor {
     pub fn doubt(&mut self, worker: Address, now: Duration) {
         self.rounds.remove(&worker);
         let watched = self.workers.entry(worker).or_default();
-        (watched.short, watched.retries) = (None, 0);
+        (watched.short, watched.retries, watched.has_moved) = (None, 0, false);
         self.schedule(worker, now + GRACE);
     }
 
@@ -160,7 +161,7 @@ impl Surveyor {
 
     /// A worker does without a former member only once it has decided all that was left there.
     pub fn has_moved(&self, worker: Address) -> bool {
-        self.workers.get(&worker).is_some_and(|it| it.short == Some(0) && it.settled.is_none())
+        self.workers.get(&worker).is_some_and(|it| it.has_moved)
     }
 
     /// Whether it lacks a copy, or may.
@@ -177,7 +178,7 @@ impl Surveyor {
         let watched = self.workers.entry(worker).or_default();
         let (short, settled) = match outcome {
             Outcome::Settled(digest) => (Some(0), Some(digest)),
-            Outcome::Moved => (Some(0), None),
+            Outcome::Moved { .. } => (Some(0), None),
             Outcome::Short(count) => (Some(count), None),
             Outcome::Unanswered => (None, watched.settled),
         };
@@ -186,6 +187,7 @@ impl Surveyor {
         }
         let retry = backoff(FIRST_RETRY, watched.retries, LONGEST_RETRY);
         (watched.short, watched.settled) = (short, settled);
+        watched.has_moved = outcome == Outcome::Moved { by_member: true };
         watched.retries = if short == Some(0) { 0 } else { watched.retries.saturating_add(1) };
         self.schedule(worker, now + if short == Some(0) { EVERY } else { retry });
     }

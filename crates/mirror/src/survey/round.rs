@@ -32,8 +32,10 @@ pub enum Outcome {
     Settled(Hash),
     /// So many were short of copies as the round began.
     Short(u64),
-    /// The worker no longer relies on this mirror.
-    Moved,
+    /// The worker no longer relies on this mirror. Only a member knows that it is no former one either.
+    Moved {
+        by_member: bool,
+    },
     Unanswered,
 }
 
@@ -95,7 +97,10 @@ impl Round {
     pub fn handle_answer(&mut self, from: Address, answer: Answer, now: Duration) {
         self.waiting.remove(&from);
         match answer {
-            Answer::Moved => self.outcome = Some(Outcome::Moved),
+            Answer::Moved => {
+                self.outcome =
+                    Some(Outcome::Moved { by_member: self.parties.members.contains(&from) })
+            }
             Answer::Nothing => {}
             answer => _ = self.answers.insert(from, answer),
         }
