@@ -72,7 +72,8 @@ root. An ordinary ballot will do, in which a leader counts the member that doubt
 handover of theirs shows in the member that was not restored. That holds on two conditions. The leader must offer its
 own log, or a commit on the silent and the restored member is lost. And it must outbid its own last
 ballot. The code at first bid only above what its present voters had promised. After a restore, its second ballot could
-then be the lower, and mirrors would adopt the first offer. Memory is enough for that, since a start counts no member that doubts.
+then be the lower, and mirrors would adopt the first offer, in a trace of 30 steps. Remembering the ballot in memory holds in
+27,991,146 states, with two ballots of the leader's and one of the mirrors'.
 
 ## Where the code departs from the design
 
