@@ -27,7 +27,7 @@ None was in the ballots, and no seed started a job twice.
 
 ## Mutants
 
-`testing/sim/mutants/handovers.toml` has 27, with at least one for each of the 14 rules, and each was seen caught. Four end in a job that
+`testing/sim/mutants/handovers.toml` has 28, with at least one for each of the 14 rules, and each was seen caught. Four end in a job that
 runs twice. Where that would take a race of some twenty steps, the story checks the rule itself, such as that no member signs.
 
 Two survived at first. A former member that drops its blobs early did no harm, since a keyed result has a spare copy on the third
