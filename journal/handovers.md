@@ -73,7 +73,20 @@ manifest has been copied still begins an epoch.
 
 ## Cost
 
-COST
+A commit gains 64 bytes and one signature, and no round trip. A mirror checks no signature when it appends. A leader's
+handover holds a commit up for five round trips at most, which a test asserts.
+
+These runs alternated between the program and the same one with signing left out, on a machine that other work kept at a load of 60
+to 145. The first three rows are the journal's own time, from the test `processor_time_of_a_commit`.
+
+| | Unsigned | Signed |
+|---|---|---|
+| A commit of 300 bytes, in µs | 45, 34, 38 | 62, 70, 49 |
+| Of 4 KiB | 42, 38, 46 | 74, 77, 59 |
+| Of 64 KiB | 129, 131, 136 | 154, 188, 146 |
+| CPU for each job of a flood of 20,000, in ms | 3.8, 5.7, 4.9 | 3.1, 5.1, 5.7 |
+
+So signing costs about 25 µs a commit, and the flood was too noisy to show it.
 
 ## What it does not mend
 
