@@ -2,7 +2,7 @@
 
 **Found by** the simulator, once handovers had changed the timing of its seeds.
 
-**How it showed.** A user deleted a result that was just past retention, and was told that it was gone. The mirrors went on
+**How it showed.** A user deleted a cancelled job that was just past retention, and was told that it was gone. The mirrors went on
 serving its outcome until the next trim, which a power cut had put off.
 
 **Cause.** A deletion only marks the job's deposit as doubtful, and the withdrawal came later in the same step. Compaction

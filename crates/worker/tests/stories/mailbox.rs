@@ -1,12 +1,16 @@
 use crate::bench::*;
 use sealrun_protocol::{
     JobId,
+    job::Action,
     mailbox::{Letter, MailboxKey, Name},
     message::ClientMessage,
     signed::Signed,
 };
 use sealrun_runner::{End, Output};
-use sealrun_worker::Command;
+use sealrun_worker::{
+    Command,
+    blobs::{BlobEvent, Purpose},
+};
 use std::time::Duration;
 
 const A_WHILE: Duration = Duration::from_secs(5);
@@ -206,9 +210,18 @@ fn a_greeting_costs_no_entry_and_a_late_key_gets_what_waited_for_it() {
 #[test]
 fn a_deletion_withdraws_the_deposit_of_a_job_that_expires_in_the_same_step() {
     // A large result makes the trim wait, which would otherwise remove the deposit too.
-    let (mut bench, _) = crate::recovery::exited_then_restarted();
-    let job = bench.run_keyed(OWNER, "sequence", "K");
+    let (mut bench, large) = crate::recovery::exited_then_restarted();
+    bench.pass(DAY);
+    // It has no result, whose erasure would hide the deposit as well.
+    let request = bench.request(OWNER, "sequence", |request| {
+        (request.action, request.key) = (Action::CancelKey, Some("K".into()));
+    });
+    bench.mailbox(OWNER);
+    let job = bench.submit(OWNER, &request);
+    bench.pass(A_WHILE);
     bench.pass(7 * DAY - HOUR);
+    bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(large)), bench.now).unwrap();
+    bench.pass(A_WHILE);
     assert!(bench.is_deposited(job));
     bench.now.tick += 4 * HOUR;
     bench.now.wall_ms += 4 * HOUR.as_millis() as u64;
