@@ -20,6 +20,9 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 LIMIT_S = 600
 SKIPPED = 77
+# When the caller's shell ends, Linux wakes every stopped process of its group (see exit(3)). So each script has a
+# group of its own. No signal to the caller's group reaches that, so it ends with this program.
+DETACHED = ["setpriv", "--pdeathsig", "KILL", "setsid"]
 # The shell stays as the namespace's first process, to reap orphans. Whatever a script leaves ends with it.
 ISOLATED = ["unshare", "--net", "--ipc", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 ISOLATED += ["sh", "-c", 'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit', "sh"]
@@ -34,7 +37,7 @@ def execute(script: Path, env: dict[str, str]) -> tuple[int, str]:
         os.chmod(scratch, 0o1777)  # Some scripts use a second account.
         try:
             done = subprocess.run(
-                [*ISOLATED, sys.executable, script],
+                [*DETACHED, *ISOLATED, sys.executable, script],
                 cwd=ROOT,
                 env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
                 stdin=subprocess.DEVNULL,
