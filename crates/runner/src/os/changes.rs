@@ -62,7 +62,9 @@ impl TreeWatch {
             let path = path.filter(|it| it.starts_with(&self.name));
             let change = CHANGES.iter().find(|it| flags.intersects(it.0)).map(|it| it.1);
             match (path.zip(change), flags.contains(ReadFlags::ISDIR)) {
-                (Some(change), false) => self.changes.push(change),
+                (Some(change), false) | (Some(change @ (_, Change::Dated)), true) => {
+                    self.changes.push(change)
+                }
                 (Some((path, Change::Added)), true) => self.add_tree(&path),
                 (Some((path, Change::Removed)), true) => self.remove_tree(&path),
                 _ => {}

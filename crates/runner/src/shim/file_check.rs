@@ -49,8 +49,9 @@ impl FileCheck {
 }
 
 fn state_of(path: &Path) -> Option<FileState> {
-    let found = path.symlink_metadata().ok().filter(|it| it.is_file())?;
+    let found = path.symlink_metadata().ok().filter(|it| it.is_file() || it.is_dir())?;
     Some(FileState {
+        is_folder: found.is_dir(),
         bytes: found.len(),
         born: found.created().ok().map(since_1970),
         modified: since_1970(found.modified().ok()?),

@@ -1,14 +1,17 @@
 //! Whether a file of a job's output has gone back to an earlier version, as in a restore.
 //!
 //! A restored file is a copy that is dated at a time which its name has had before, although a later
-//! version or a deletion came in between. Reads count for nothing, so a backup alone harms no job.
+//! version came in between. Reads count for nothing, so a backup alone harms no job.
+//!
+//! A deleted file that comes back as its newest version has lost nothing, as after `gzip` and `gunzip`.
+//! That shows a restore only if its folder also gets a time from before the deletion.
 //!
 //! A file that is being copied has the present time until the copy is dated. That is no version, or
 //! a task could not repeat `cp -a`.
 
 use std::collections::{BTreeSet, HashMap};
 use std::mem;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -32,9 +35,10 @@ pub enum Change {
     Removed,
 }
 
-/// A file's metadata. All times are the disk's, since 1970.
+/// A file's or a folder's metadata. All times are the disk's, since 1970.
 #[derive(Debug, Clone, Copy)]
 pub struct FileState {
+    pub is_folder: bool,
     pub bytes: u64,
     /// Some file systems do not say.
     pub born: Option<Duration>,
@@ -55,8 +59,16 @@ pub struct Rewinds {
 struct History {
     /// The times that a backup's copy can have.
     periods: Vec<RangeInclusive<Duration>>,
-    /// Versions from before this time have been replaced or deleted.
+    /// Versions from before this time have been replaced.
     outdated_before: Duration,
+    /// The version that was last removed had this time, or a later one.
+    removed_version: Duration,
+    /// The last look before that removal.
+    removed_after: Duration,
+    /// From the birth of a file that was made here to its deletion, until a copy is back.
+    past_life: Option<Range<Duration>>,
+    /// For a folder, the times at which it held files that were deleted and are back.
+    restored_if: Option<Range<Duration>>,
     draft: Option<Draft>,
     last_state: Option<FileState>,
     /// The longest state of the latest draft.
@@ -69,6 +81,13 @@ struct History {
     is_written: bool,
 }
 
+/// What a file has come back as.
+enum Return {
+    Outdated,
+    /// The newest version of one that lived for this long.
+    Deleted(Range<Duration>),
+}
+
 /// Bytes that have been written and not dated.
 struct Draft {
     written_after: Duration,
@@ -79,6 +98,18 @@ impl FileState {
     /// A write leaves the two times equal.
     fn is_dated(&self) -> bool {
         self.changed != self.modified
+    }
+
+    fn is_copy(&self) -> bool {
+        self.born > Some(self.modified)
+    }
+
+    /// The latest time that its original can have had, since archives keep only whole seconds.
+    fn latest(&self) -> Duration {
+        match self.modified.subsec_nanos() {
+            0 => self.modified + Duration::from_secs(1) - NANOSECOND,
+            _ => self.modified,
+        }
     }
 }
 
@@ -105,10 +136,37 @@ impl Rewinds {
             self.history(&path).handle_change(change, &period);
             changed.insert(path);
         }
-        changed.retain(|path| {
-            state_of(path).is_some_and(|state| self.history(path).handle_state(state, began))
+        changed.retain(|path| match state_of(path) {
+            Some(state) if state.is_folder => self.history(path).is_restored_folder(state),
+            Some(state) => match self.history(path).handle_state(state, began) {
+                Some(Return::Outdated) => true,
+                Some(Return::Deleted(life)) => self.handle_undeleted(path, life, &state_of),
+                None => false,
+            },
+            None => false,
         });
         changed.pop_first()
+    }
+
+    /// Returns whether the folder that outlasted the file has gone back already.
+    fn handle_undeleted(
+        &mut self,
+        file: &Path,
+        mut life: Range<Duration>,
+        state_of: impl Fn(&Path) -> Option<FileState>,
+    ) -> bool {
+        for folder in file.ancestors().skip(1) {
+            let Some(state) = state_of(folder).filter(|it| it.born < Some(life.end)) else {
+                // The file's birth did not change the folders further up.
+                life.start = self.began;
+                continue;
+            };
+            let folder = self.history(folder);
+            let all = folder.restored_if.get_or_insert(life.clone());
+            *all = all.start.min(life.start)..all.end.max(life.end);
+            return folder.is_restored_folder(state);
+        }
+        false
     }
 
     /// Some changes were lost, so any file may be in the middle of a copy.
@@ -131,6 +189,14 @@ impl History {
     fn handle_change(&mut self, change: Change, period: &RangeInclusive<Duration>) {
         let ended_version = self.version_ended_by(change, *period.start());
         self.outdated_before = self.outdated_before.max(ended_version.unwrap_or_default());
+        if let Some(end) = self.deleted_at(*period.start()) {
+            // A task may fetch again what it has fetched before, and `rsync -a` dates the folder too.
+            let made_here = self.last_state.filter(|it| !it.is_copy());
+            self.past_life = made_here.map(|it| it.born.unwrap_or_default()..end);
+        } else if change == Change::Removed {
+            self.removed_version = self.present_version().unwrap_or_default();
+            self.removed_after = *period.start();
+        }
         (self.last_change, self.is_seen) = (Some((change, *period.end())), false);
         match change {
             Change::Written => {
@@ -147,6 +213,26 @@ impl History {
         }
     }
 
+    fn deleted_at(&self, last_look: Duration) -> Option<Duration> {
+        let (change, at) = self.last_change?;
+        (change == Change::Removed && at + DELETED_AFTER <= last_look).then_some(self.removed_after)
+    }
+
+    /// The earliest time that the file can have now.
+    fn present_version(&self) -> Option<Duration> {
+        let last = self.last_state?;
+        match (&self.draft, self.last_change?.0) {
+            _ if self.is_seen => Some(last.modified),
+            (Some(draft), _) => Some(draft.written_after),
+            (None, Change::Added) if !last.is_copy() => Some(last.modified + NANOSECOND),
+            (None, _) => None,
+        }
+    }
+
+    fn is_restored_folder(&self, state: FileState) -> bool {
+        self.restored_if.iter().any(|it| it.start <= state.latest() && state.modified < it.end)
+    }
+
     /// The time of the version that a change replaces, unless that may be an unfinished copy.
     fn version_ended_by(&self, change: Change, last_look: Duration) -> Option<Duration> {
         let (last_change, at) = self.last_change?;
@@ -156,7 +242,7 @@ impl History {
         match (&self.draft, change) {
             (_, Change::Closed | Change::Dated) => None,
             _ if last_change == Change::Removed => {
-                (at + DELETED_AFTER <= last_look).then_some(last_look)
+                self.deleted_at(last_look).and(Some(self.removed_version))
             }
             // A slow write sets the time long before it is reported.
             (None, Change::Written) => lasting.filter(FileState::is_dated).map(|it| it.modified),
@@ -169,8 +255,7 @@ impl History {
         }
     }
 
-    /// Returns whether it has gone back.
-    fn handle_state(&mut self, state: FileState, began: Duration) -> bool {
+    fn handle_state(&mut self, state: FileState, began: Duration) -> Option<Return> {
         let FileState { bytes, born, modified, .. } = state;
         let is_dated = state.is_dated();
         self.draft.take_if(|_| is_dated);
@@ -183,25 +268,25 @@ impl History {
             let first = born.map_or(modified, |born| modified.min(born + NANOSECOND));
             self.periods = vec![first..=modified];
             self.outdated_before = Duration::ZERO;
-            return false;
+            return None;
         };
         // One that was only renamed, and renamed back, is the original.
-        let is_copy = if born == last.born { self.is_written } else { born > Some(modified) };
+        let is_copy = if born == last.born { self.is_written } else { state.is_copy() };
         // No copy ends shorter than it was on the way, so that was a version, closed or not.
         let cut = self.peak.filter(|peak| (1..peak.bytes).contains(&bytes));
         let newest = self.outdated_before.max(cut.map(|it| it.modified).unwrap_or_default());
-        // Archives keep only whole seconds.
-        let latest = match modified.subsec_nanos() {
-            0 => modified + Duration::from_secs(1) - NANOSECOND,
-            _ => modified,
-        };
+        let latest = state.latest();
         let is_known = self.periods.iter().any(|it| *it.start() <= latest && modified <= *it.end());
         if !is_known {
             self.add_period(modified..=modified);
         }
         // Whatever it is now, a later `chmod` does not make it a rewind.
         self.outdated_before = self.outdated_before.min(modified);
-        is_dated && is_copy && is_known && (began..newest).contains(&latest)
+        match is_dated && is_copy && is_known && began <= latest {
+            true if latest < newest => Some(Return::Outdated),
+            true => self.past_life.take().map(|it| Return::Deleted(it.start.max(began)..it.end)),
+            false => None,
+        }
     }
 
     fn add_period(&mut self, mut period: RangeInclusive<Duration>) {
@@ -226,7 +311,8 @@ fn no_order_of_changes_and_looks_rewinds_a_file_whose_time_only_rises() {
     for order in 0..choices.len().pow(STEPS) {
         let (mut now, mut changes) = (Duration::ZERO, Vec::new());
         let mut rewinds = Rewinds::new(now);
-        let mut file = FileState { bytes: 9, born: Some(now), modified: now, changed: now };
+        let mut file =
+            FileState { is_folder: false, bytes: 9, born: Some(now), modified: now, changed: now };
         for step in (0..=STEPS).map(|at| choices[order / choices.len().pow(at) % choices.len()]) {
             now += Duration::from_millis(700);
             match step {

@@ -26,7 +26,8 @@ pub const REPEATED_COPY: &[Step] =
 pub fn play(steps: &[Step], verdict: &mut Verdict) {
     let (mut now, mut changes) = (Duration::ZERO, Vec::new());
     let mut rewinds = Rewinds::new(now);
-    let mut file = FileState { bytes: 1, born: None, modified: now, changed: now };
+    let mut file =
+        FileState { is_folder: false, bytes: 1, born: None, modified: now, changed: now };
     for step in steps {
         now += STEP;
         let change;
