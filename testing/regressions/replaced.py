@@ -42,8 +42,8 @@ def recover(rig, flags=(), dead=(), out_of_reach=()):
     return job
 
 
-def need_no_other_outcome(rig, ended, recovered):
-    """`ended` is the job as its user saw it before the losses."""
+def need_no_other_outcome(rig, ended, recovered, were_away=True):
+    """`ended` is the job as its user saw it before the losses. Mirrors that were away must serve no outcome at all."""
     time.sleep(5)
     last = rig.job("wait", "w/FC1", "--wait", "20s", user="third")
     allowed = (ended["outcome_digest"], None) if TRIGGER else (ended["outcome_digest"],)
@@ -52,6 +52,7 @@ def need_no_other_outcome(rig, ended, recovered):
             job.get("outcome_digest") in allowed,
             f"the job is succeeded on one machine, and {job.get('state')} on another",
         )
+    need(not (TRIGGER and were_away and last.get("outcome_digest")), "the old mirrors served their outcome")
     note = recovered["note"] or ""
     need(("after a gap" in note) == TRIGGER, f"the note is {note!r}")
     return f"{recovered['state']}, then {last.get('state') or last['error']['code']}"

@@ -17,7 +17,7 @@ def case_a_job_has_one_outcome_on_both_sides_of_a_cut():
                 rig.cli("relay", "forget", "--dir", rig.dir / "relay2", url, ok=False)
         for user, urls in (("alice", rig.urls[2:]), ("laptop", rig.urls[2:]), ("third", rig.urls[:2])):
             rig.cli("init", *rig.relay_flags(urls), user=user)
-        return need_no_other_outcome(rig, ended, recover(rig, out_of_reach=rig.urls[:2]))
+        return need_no_other_outcome(rig, ended, recover(rig, out_of_reach=rig.urls[:2]), were_away=False)
 
 
 main(globals())

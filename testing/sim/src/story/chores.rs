@@ -80,9 +80,7 @@ impl Story {
             self.world.switch_on(Who::Node(away));
         }
         self.world.switch_off(WORKER);
-        let harm =
-            (members.len() < 3).then_some(("it has fewer than three mirrors", self.newest_set()));
-        Ok(Absence { last: (members[0], self.world.now), harm, snapshot })
+        Ok(Absence { last: (members[0], self.world.now), harm: None, snapshot })
     }
 
     pub(super) fn member_nodes(&self) -> Vec<usize> {
@@ -102,15 +100,23 @@ impl Story {
             .is_some_and(|it| it.newest().names(self.world.nodes[node].address))
     }
 
+    fn lasting_harm(&self, absence: &Absence) -> Option<&'static str> {
+        let members = (0..self.world.nodes.len()).filter(|&node| self.is_member(node));
+        match absence.harm {
+            Some((harm, set)) if self.newest_set() <= set => Some(harm),
+            _ => (members.count() < 3).then_some("it has fewer than three mirrors"),
+        }
+    }
+
     /// Returns whether it came.
     fn wait_for_all_clear(&mut self, absence: &Absence) -> Told<bool> {
         let (give_up_at, (last, done_at)) = (self.world.now + HOSTS_PATIENCE, absence.last);
         while self.world.now < give_up_at {
             let knows = |&node: &usize| node == last || self.world.now >= done_at + NEWS_TAKES;
             let mut nodes = (0..self.world.nodes.len()).filter(knows);
-            let harm = absence.harm.filter(|&(_, set)| self.newest_set() <= set);
+            let harm = self.lasting_harm(absence);
             match (nodes.find(|&node| self.world.verdict(node).is_clear()), harm) {
-                (Some(node), Some((harm, _))) => return Err(false_all_clear(node, harm)),
+                (Some(node), Some(harm)) => return Err(false_all_clear(node, harm)),
                 (Some(_), None) => return Ok(true),
                 (None, _) => self.world.run_for(LOOK_EVERY)?,
             }

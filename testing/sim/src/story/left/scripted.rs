@@ -97,6 +97,9 @@ fn a_left_job_outlasts_disks_that_are_replaced_whenever_a_node_allows_it() -> To
         let is_allowed = |story: &Story| (0..nodes).any(|at| story.world.verdict(at).is_clear());
         for turn in 0..nodes {
             story.world.run_for(Duration::from_secs(15))?;
+            if nodes > 2 {
+                story.go_on_until(is_allowed)?;
+            }
             if is_allowed(&story) {
                 story.world.swap_mirror_disk((first + turn) % nodes, &FakeDisk::new());
             }
