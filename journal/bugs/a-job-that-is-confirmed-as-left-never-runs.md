@@ -9,8 +9,9 @@ nodes then lost their disks.
 **Cause.** The mirrors take a request without knowing its grant or an earlier refusal, and the worker later drops or
 refuses it. A worker that finds most mirrors gone begins a new epoch, in which no left request runs.
 
-**Open.** The first is [fixed](a-job-is-left-under-an-ended-grant.md). So is [the second](a-refused-job-is-left-again.md).
+**Fix.** The first is [fixed](a-job-is-left-under-an-ended-grant.md). So is [the second](a-refused-job-is-left-again.md). The third
+cannot safely run, and now [gets a signed answer](a-left-job-is-lost-with-two-disks.md).
 
-**Tests,** in `testing/regressions/`, which are expected to fail:
+**Tests,** in `testing/regressions/`:
 
-- `connectors/left-job-is-lost-with-two-disks.py`
+- `connectors/left-job-gets-no-answer-after-two-disks.py`
