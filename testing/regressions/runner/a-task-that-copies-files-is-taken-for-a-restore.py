@@ -18,13 +18,20 @@ SOUND = {
     "zip": "echo $n > reads; sleep 0.3; gzip -f reads",
     "shorten": "seq 100 > table; sleep 0.3; echo $n > table",
 }
+# A file is away for long enough to count as deleted, and comes back as its newest version.
+AWAY = {
+    "gzip": ("gzip lane/reads", "gunzip lane/reads.gz"),
+    "other_disk": ("far=$(mktemp -dp /dev/shm); mv lane $far", "mv $far/lane .; rmdir $far"),
+    "tar": ("tar -cf lane.tar --remove-files lane", "tar -xf lane.tar"),
+    "fetch_again": ("rsync -a $RUN/ .; sleep 0.3; gzip lane/image", "rsync -a $RUN/ ."),
+}
 CHECKPOINT = "echo 0 > fit; cp -p fit ~; sleep 0.3; echo NaN > fit; cp -p ~/fit ."
 
 
-def outcomes(steps, more=""):
+def outcomes(steps, more="", rounds=12):
     loop = (
         "set -e; RUN=$TMPDIR/run; mkdir -p $RUN/lane; head -c 2000000 /dev/zero > $RUN/lane/image; n=0; "
-        "while ((n++ < 12)); do echo $n >> $RUN/log; %s; sleep 0.$((n %% 4)); done"
+        f"while ((n++ < {rounds})); do echo $n >> $RUN/log; %s; sleep 0.$((n %% 4)); done"
     )
     tasks = "".join(shell_task(name, loop % step, more=more) for name, step in steps.items())
     with Rig() as rig:
@@ -36,9 +43,18 @@ def outcomes(steps, more=""):
         return {name: rig.job("status", f"w/{name}") for name in steps}
 
 
-def case_sound_tasks_succeed():
-    wrong = {name: job.get("note") for name, job in outcomes(SOUND).items() if job["state"] != "succeeded"}
+def need_success(jobs):
+    wrong = {name: job.get("note") for name, job in jobs.items() if job["state"] != "succeeded"}
     need(not wrong, f"these did not succeed: {wrong}")
+
+
+def case_sound_tasks_succeed():
+    need_success(outcomes(SOUND))
+
+
+def case_a_file_may_leave_and_come_back():
+    trip = "sleep 1; mkdir lane; echo 1 > lane/reads; sleep 2; %s; sleep 2; %s"
+    need_success(outcomes({name: trip % ways for name, ways in AWAY.items()}, rounds=1))
 
 
 def case_a_task_that_goes_back_is_told_the_setting():

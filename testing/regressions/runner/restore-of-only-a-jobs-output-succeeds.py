@@ -8,6 +8,11 @@ def case_a_file_that_the_task_had_deleted_comes_back():
     is_noticed("rsync -a $OLD/$JOB/out/ $JOB/out", DELETE, 3)
 
 
+def case_a_deleted_file_comes_back_with_older_bytes():
+    steps = APPEND[0], "echo 2 >> reads; mv reads whole", {"whole": "1\n2\n"}
+    is_noticed("cp -p $OLD/$JOB/out/reads $JOB/out", steps, 3)
+
+
 def case_a_file_is_put_back_just_after_it_was_rewritten():
     is_noticed("rsync -a $OLD/$JOB/out/ $JOB/out", REWRITE)
 

@@ -77,6 +77,9 @@ struct History {
     last_change: Option<(Change, Duration)>,
     /// Whether nothing has happened since `last_state`.
     is_seen: bool,
+    /// The same, but for a `chmod` or the like.
+    has_seen_bytes: bool,
+    was_deleted: bool,
     /// Whether its bytes were written under this name.
     is_written: bool,
 }
@@ -193,11 +196,13 @@ impl History {
             // A task may fetch again what it has fetched before, and `rsync -a` dates the folder too.
             let made_here = self.last_state.filter(|it| !it.is_copy());
             self.past_life = made_here.map(|it| it.born.unwrap_or_default()..end);
+            self.was_deleted = true;
         } else if change == Change::Removed {
             self.removed_version = self.present_version().unwrap_or_default();
             self.removed_after = *period.start();
         }
         (self.last_change, self.is_seen) = (Some((change, *period.end())), false);
+        self.has_seen_bytes &= change == Change::Dated;
         match change {
             Change::Written => {
                 self.peak.take_if(|_| self.draft.as_ref().is_none_or(|it| it.is_closed));
@@ -221,11 +226,11 @@ impl History {
     /// The earliest time that the file can have now.
     fn present_version(&self) -> Option<Duration> {
         let last = self.last_state?;
-        match (&self.draft, self.last_change?.0) {
-            _ if self.is_seen => Some(last.modified),
-            (Some(draft), _) => Some(draft.written_after),
-            (None, Change::Added) if !last.is_copy() => Some(last.modified + NANOSECOND),
-            (None, _) => None,
+        match &self.draft {
+            _ if self.has_seen_bytes => Some(last.modified),
+            Some(draft) => Some(draft.written_after),
+            // A copy that nobody saw is a new version, unless it stands in for a deleted one.
+            None => (!self.was_deleted).then_some(last.modified + NANOSECOND),
         }
     }
 
@@ -259,7 +264,7 @@ impl History {
         let FileState { bytes, born, modified, .. } = state;
         let is_dated = state.is_dated();
         self.draft.take_if(|_| is_dated);
-        self.is_seen = true;
+        (self.is_seen, self.has_seen_bytes) = (true, true);
         if self.draft.is_some() && self.peak.is_none_or(|peak| peak.bytes <= bytes) {
             self.peak = Some(state);
         }

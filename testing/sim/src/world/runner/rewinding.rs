@@ -1,18 +1,27 @@
 //! What a task and a restore do to one file of a job, played to the production `Rewinds`.
 
 use sealrun_runner::machine::{Change, FileState, Rewinds, Verdict};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+const FOLDER: &str = "out";
+const FILE: &str = "out/counts";
 const STEP: Duration = Duration::from_millis(30);
 /// Of the instrument's file, which the task copies, and of the backup's.
 const SOURCE_TIME: Duration = STEP;
 
 #[derive(Clone, Copy)]
+#[cfg_attr(not(test), expect(dead_code, reason = "only the test deletes a file"))]
 pub enum Step {
     Write,
     Date,
     Close,
     Look,
+    Remove,
+    Create,
+    /// A second passes.
+    Wait,
+    DateFolder,
 }
 
 use Step::*;
@@ -24,23 +33,54 @@ pub const REPEATED_COPY: &[Step] =
     &[Look, Write, Date, Close, Look, Look, Write, Look, Write, Close, Look, Look, Date, Look];
 
 pub fn play(steps: &[Step], verdict: &mut Verdict) {
+    rewound(steps).into_iter().for_each(|path| verdict.handle_rewound(path));
+}
+
+fn rewound(steps: &[Step]) -> Option<PathBuf> {
     let (mut now, mut changes) = (Duration::ZERO, Vec::new());
     let mut rewinds = Rewinds::new(now);
     let mut file =
         FileState { is_folder: false, bytes: 1, born: None, modified: now, changed: now };
+    let mut folder = FileState { is_folder: true, ..file };
     for step in steps {
         now += STEP;
+        let dated = |it, modified| FileState { modified, changed: now, ..it };
         let change;
-        (change, file) = match step {
-            Write => (Change::Written, FileState { modified: now, changed: now, ..file }),
-            Date => (Change::Dated, FileState { modified: SOURCE_TIME, changed: now, ..file }),
-            Close => (Change::Closed, file),
-            Look => {
-                let found = rewinds.handle_look(std::mem::take(&mut changes), now, |_| Some(file));
-                found.into_iter().for_each(|path| verdict.handle_rewound(path));
+        (change, file, folder) = match step {
+            Write => ((FILE, Change::Written), dated(file, now), folder),
+            Date => ((FILE, Change::Dated), dated(file, SOURCE_TIME), folder),
+            Close => ((FILE, Change::Closed), file, folder),
+            Remove => ((FILE, Change::Removed), file, dated(folder, now)),
+            Create => ((FILE, Change::Added), dated(file, now), dated(folder, now)),
+            DateFolder => ((FOLDER, Change::Dated), file, dated(folder, SOURCE_TIME)),
+            Wait => {
+                now += Duration::from_secs(1);
                 continue;
             }
+            Look => {
+                let is_gone = changes.last().is_some_and(|(_, it)| *it == Change::Removed);
+                let state_of = |path: &Path| match path == FOLDER {
+                    true => Some(folder),
+                    false => (!is_gone).then_some(file),
+                };
+                match rewinds.handle_look(std::mem::take(&mut changes), now, state_of) {
+                    None => continue,
+                    found => return found,
+                }
+            }
         };
-        changes.push(("counts".into(), change));
+        changes.push((change.0.into(), change.1));
     }
+    None
+}
+
+#[test]
+fn a_deleted_file_may_come_back_alone_and_as_its_newest_version() {
+    let with = |before: &[Step], after: &[Step]| {
+        let round_trip = [Remove, Look, Wait, Look, Create, Write, Date, Close, Look];
+        rewound(&[&[Write, Close, Look, Look], before, &round_trip, after].concat())
+    };
+    assert_eq!(with(&[], &[]), None);
+    assert_eq!(with(&[Write, Close], &[]), Some(FILE.into()));
+    assert_eq!(with(&[], &[DateFolder, Look]), Some(FOLDER.into()));
 }
