@@ -180,6 +180,16 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
 }
 
 #[test]
+fn a_roll_syncs_the_statements_that_it_leaves_behind() {
+    let (dir, path, _) = filled(&[request(1)]);
+    let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    let mut locked = lock(&mut outbox);
+    locked.append(&[statement(1)]).unwrap();
+    locked.roll(&[], &[]).unwrap();
+    assert!(SYNCED.take().contains(&fs::read(path).unwrap()));
+}
+
+#[test]
 fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
     let (dir, ..) = filled(&[request(1)]);
     let segment = Segment::open(&*folder(&dir), &name(dir.path(), 1)).unwrap();
