@@ -194,7 +194,8 @@ impl History {
         self.outdated_before = self.outdated_before.max(ended_version.unwrap_or_default());
         if let Some(end) = self.deleted_at(*period.start()) {
             // A task may fetch again what it has fetched before, and `rsync -a` dates the folder too.
-            let made_here = self.last_state.filter(|it| !it.is_copy());
+            let is_fetched = |it: &FileState| it.is_copy() && it.modified >= self.removed_version;
+            let made_here = self.last_state.filter(|it| !is_fetched(it));
             self.past_life = made_here.map(|it| it.born.unwrap_or_default()..end);
             self.was_deleted = true;
         } else if change == Change::Removed {
