@@ -20,8 +20,8 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 LIMIT_S = 600
 SKIPPED = 77
-# When the caller's shell ends, Linux wakes every stopped process of its group (see exit(3)). So each script has a
-# group of its own. No signal to the caller's group reaches that, so it ends with this program.
+# When the caller's shell ends, Linux wakes every stopped process of its group (see exit(3)). So each
+# script has a group of its own. The caller's signals miss that, so it is told to end with this program.
 DETACHED = ["setpriv", "--pdeathsig", "KILL", "setsid"]
 # The shell stays as the namespace's first process, to reap orphans. Whatever a script leaves ends with it.
 ISOLATED = ["unshare", "--net", "--ipc", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]

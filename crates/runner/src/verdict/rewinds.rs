@@ -51,8 +51,9 @@ pub struct Rewinds {
     /// No backup of this job has an older version.
     began: Duration,
     looked_at: Duration,
-    recent: HashMap<PathBuf, History>,
-    older: HashMap<PathBuf, History>,
+    /// Boxed, since half of a table is empty.
+    recent: HashMap<PathBuf, Box<History>>,
+    older: HashMap<PathBuf, Box<History>>,
 }
 
 #[derive(Default)]
