@@ -95,6 +95,47 @@ It also found that a fix for a hanging probe (b06dde32) had edited the wrong pro
 
 - The rewritten model of keys, and the simulator's mutants of keys, were compared only by name.
 - Most mutants that were fitted to moved code are only known to apply.
-- One case of the expected failure `dead-own-mirrors-serve-a-replaced-outcome` fails only for a missing note. A second outcome there would pass as expected too.
 - A mutant that never reopens a kept cancel survived, and was taken off the list. No test is known to catch that fault.
 - The model of the coordinator's office lacks the founder's confirmation of the first host.
+
+## The second reading: handovers, the roster's log and shared homes
+
+This covers the changes from 6d15bd5d on. One model read those for the roster's log, and another read the diffs of the rest. Neither had written them.
+
+### Made strict again
+
+| Test | What had been lost |
+|---|---|
+| `frozen-nodes-serve…` and `dead-own-mirrors-serve…` | That the old mirrors hold their outcome back. |
+| The simulator's chores | A handover excused an all-clear with fewer than three mirrors. |
+| `a_left_job_outlasts_disks_that_are_replaced…` | Its mutant went with its code, and it could pass with no disk replaced. With three nodes or more, all must now be. |
+| The mutant `segment-is-left-before-its-sync` | It was removed, since a rebuilt manifest hides it from its story. The sync was still there. A unit test now catches it. |
+| `unknown_facts_…never_confirmed` | The product had lost that promise, and keeps it again. |
+| `a_revoked_administrator_loses_office…` and `a_member_who_appoints_themselves…` | The first was deleted, and the second no longer tried a mirror. |
+| The stories of offices, and two new tests of forks | They passed with their rules taken out. |
+
+### Still weaker
+
+| Test | What is no longer demanded, and why |
+|---|---|
+| `a_task_may_go_back_to_its_own_checkpoint` | Success without `rewinds`. It [makes a restore's calls](bugs/a-restore-of-only-a-jobs-output-goes-unseen.md). |
+| `left-job-is-lost-with-two-disks`, deleted | A start, which [could be a second one](bugs/a-left-job-is-lost-with-two-disks.md). It never passed. |
+| `login-for-one-relay-works-at-another` | Its mock left loopback, where [it still fails](bugs/a-login-works-at-another-relay.md). |
+| `one-node-down-and-a-past-reboot…` | That a reboot heals in 5 s, which it never did. The script waits for the all-clear. |
+| `cut-off-nodes-serve…` | That the far side serves nothing, which it cannot know to do. The job must now have only one outcome. |
+| `a_queue_that_went_back_with_all_its_mirrors…` | An outcome. The checker lets that one job be `unknown`. |
+| `dead-first-name-server…` | That a node works under a name that it was not given. |
+| `mirrors_say_nothing_to_each_other…` and `a_trim_copies_no_result…` | They allow exactly a login's four datagrams, and the entries' signatures. |
+| The simulator's reads of a roster | A read must show all that was confirmed only if the coordinator answered. A left `invite --replace` is not checked. |
+| `a_new_or_restored_disk_has_no_vote…`, `no_concurrent_edit…`, `a_claim_that_came_in_time…` | A restored mirror answers, without a vote. A concurrent replacement is ordered, and the revoker told. A left use counts only if it is ordered in time. |
+| The simulator's seeds and mutants | One seed in 40 went from the general story to that of absences. Eleven mutants of fleets now name unit tests. |
+
+### As strict, or stricter
+
+- 6d15bd5d keeps its control, in which a worker's key must take a key. 04d6ecbb starts the host later.
+- The scripts that gained a hub or expect exit code 14, and the merged tests of successions and full rosters.
+- The two stories that hold back handovers, and the story of a left job's copies.
+- The tests that follow the outbox's new names, the outside check's new waits, and the fuzz targets.
+- `a_commit_takes_one_round_trip…` keeps its limits, though its fake relay now says when a node is back.
+
+Mutants that were only fitted to moved code were not run again, and nor were the large searches of the model of handovers.
