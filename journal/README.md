@@ -75,6 +75,7 @@ keeper is a shim.
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
 | [What a mirror keeps](what-a-mirror-keeps.md) | No drops for room or age, `reclaim`, one sync for a medium blob, small inputs, and stalled lines. |
 | [Medium results](medium-results.md) | Pushes, excerpts, and the trickle of results just over 96 KiB. |
+| [Segments](segments.md) | A design, not in the product: output that leaves early, cached inputs, partial reads, and 4 TiB. |
 
 ## Clients
 
