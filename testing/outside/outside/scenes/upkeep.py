@@ -99,6 +99,7 @@ def one_mirror(rig: Rig) -> None:
     worker.roll_back()
     worker.start()
     owed.add(rig.person(), "first")
+    until("the worker to have its results back", is_level)
     rig.relays[0].wipe()
     rig.relays[0].start()
     until("a new mirror", (rig.relays[0].folder / "mirror" / "address").exists)
