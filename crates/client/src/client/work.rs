@@ -135,6 +135,23 @@ impl Client {
         self.look(|transaction| transaction.digest_of_earlier_releases()).await
     }
 
+    /// Those of the requests that this home has no record of making.
+    pub async fn unrecorded(&self, requests: Vec<JobId>) -> Result<HashSet<JobId>> {
+        let find = move |transaction: &mut Transaction| {
+            let mut missing = HashSet::new();
+            for id in requests {
+                match transaction.recall(id) {
+                    Ok(()) | Err(Error::NoSuchJob(_)) => {}
+                    Err(error) => return Err(error),
+                }
+                let made_ms = transaction.state().core.book().job(id).and_then(|it| it.made_ms);
+                missing.extend(made_ms.is_none().then_some(id));
+            }
+            Ok(missing)
+        };
+        self.look(find).await
+    }
+
     /// The key of the job whose ID this is, if it is one.
     async fn key_of(&self, text: &str) -> Result<Option<String>> {
         let Ok(id) = text.parse() else { return Ok(None) };

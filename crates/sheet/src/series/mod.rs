@@ -7,6 +7,7 @@
 
 mod choice;
 mod runs;
+mod sent;
 mod upgrade;
 
 use std::collections::{BTreeSet, HashSet};
@@ -19,6 +20,7 @@ use sealrun_storage::folder::Folder;
 use crate::Job;
 use choice::{Overlap, Rows};
 use runs::{File, IMPORTED, Ran, Run, Runs};
+pub use sent::SentRows;
 use upgrade::Traces;
 
 /// How many earlier runs an error lists.

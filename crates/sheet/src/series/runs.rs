@@ -18,6 +18,8 @@ use sealrun_storage::folder::{Folder, unless_missing};
 /// The number of the runs that were worked out from the home's requests. Any other file has one run.
 pub const IMPORTED: u64 = 0;
 
+pub const FOLDER: &str = "sheets-2";
+
 pub struct Runs(Arc<dyn Folder>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +69,7 @@ pub struct Ran {
 
 impl Runs {
     pub fn of(home: &dyn Folder) -> Self {
-        Self(home.child("sheets-2"))
+        Self(home.child(FOLDER))
     }
 
     /// What is read under the lock is durable, even if its writer died before the last sync.

@@ -20,7 +20,8 @@ use sealrun_client::{
 use sealrun_protocol::job_key::{Case, fold};
 use sealrun_protocol::{Now, Rng};
 use sealrun_sheet::{
-    self as sheet, Attempt, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, Series, Sheet,
+    self as sheet, Attempt, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, SentRows,
+    Series, Sheet,
 };
 use sealrun_storage::folder::RealFolder;
 use serde_json::json;
@@ -101,6 +102,7 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let works = client.identify(jobs.iter().map(|job| args.spec(job))).await;
     let works = works.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     let series = args.series(client, &jobs, &works).await.context("no job was sent")?;
+    let mut sent_rows = sent_rows(client, &series, &jobs).await.context("no job was sent")?;
     let (mut at_once, mut specs, mut later) = (Vec::new(), Vec::new(), Vec::new());
     let mut inline_bytes = 0;
     for (index, needs) in found.into_iter().enumerate() {
@@ -127,8 +129,10 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let stop = start()?;
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
+    sent_rows.add(&sent);
     let later = send::in_turn(client, &sent, later);
     let followed = report.follow(client, sent, later, &stop).await;
+    sent_rows.add(&report.sent);
     let resume =
         if is_new_series { "the same command without --again" } else { "the same command" };
     followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
@@ -140,6 +144,29 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
         series.finish();
     }
     Ok(report.exit_code())
+}
+
+/// Fails if the home lacks a request that is known to have been made, since its row would run again.
+async fn sent_rows<'a>(client: &Client, series: &'a Series, jobs: &[Job]) -> Result<SentRows<'a>> {
+    let sent = SentRows::load(&*RealFolder::at(client.home().dir()), series)?;
+    if sent.jobs.is_empty() {
+        return Ok(sent);
+    }
+    let missing = client.unrecorded(sent.jobs.iter().map(|it| it.1).collect()).await?;
+    let Some((index, job)) = sent.jobs.iter().filter(|it| missing.contains(&it.1)).min() else {
+        return Ok(sent);
+    };
+    // This run may never be resumed, which must not bar `--again`.
+    series.finish();
+    let error = anyhow!(
+        "row {} was sent as job {job} and may have run, but this home's outbox lacks that request \
+         ({} in all). Synchronise the home again. If that does not bring them, `sealrun jobs \
+         --everywhere` lists the jobs: take out the rows that ran, and add --resume. --again runs \
+         all rows a second time",
+        jobs[*index].row,
+        missing.len()
+    );
+    Err(failure::coded("damaged_outbox", error))
 }
 
 async fn checked_sheet(client: &Client, args: &Batch) -> Result<Checked> {

@@ -33,6 +33,8 @@ pub struct Report<'a> {
     rows: &'a [sheet::Job],
     /// The indexes of the rows that have no job yet.
     unsent: BTreeSet<usize>,
+    /// The others, with their jobs.
+    pub sent: Vec<(usize, JobId)>,
     /// Those of the rows that are not printed yet. Rows that repeat a key share a job.
     followed: HashMap<JobId, Vec<usize>>,
     out: Option<&'a Path>,
@@ -63,6 +65,7 @@ impl<'a> Report<'a> {
         Self {
             rows,
             unsent: (0..rows.len()).collect(),
+            sent: Vec::new(),
             followed: HashMap::new(),
             out,
             leaves,
@@ -183,6 +186,7 @@ impl<'a> Report<'a> {
     /// Returns the endings of those jobs that were not followed already.
     async fn add(&mut self, client: &Client, sent: Vec<(usize, JobId)>) -> Result<Endings> {
         let mut new = Vec::new();
+        self.sent.extend(&sent);
         for (index, id) in sent {
             self.unsent.remove(&index);
             let sharing = self.followed.entry(id).or_default();
