@@ -1,8 +1,8 @@
 # A reboot and a node that is down stop work
 
-**Open.** **Found by** a model that reviewed the fixes to the journal. 0.3.0 did not have it.
+**A stated limit.** **Found by** a model that reviewed the fixes to the journal. 0.3.0 did not have it.
 
-**How it shows.** One of three nodes is down, and another reboots. Fleets then start no job, and nobody can be revoked.
+**How it shows.** One of three nodes is down, and another reboots. Reagents then wait. A revocation works.
 That lasts until that node returns or is forgotten, or the host vouches. Nothing is lost or run twice.
 
 **Cause.** It is the price of [doubting a rebooted disk](../snapshots.md), which ended two ways to run a job twice.
@@ -21,9 +21,10 @@ A worker that was off during any reboot also needed all its mirrors at its next 
   behind.
 - A node that stops in order could leave its position in a peer's memory. That would spare fleets a planned reboot.
 
-**Why they were left.** The fleet's case is the same to every party as a snapshot that forgot a claim which only the dead node
+**Why they were left.** The fleet's case is the same to every party as a worker and a mirror that were restored to before a start which only the dead node
 has, so going on in one runs a key twice in the other. Comparing positions has a hole too: an entry that the mirror confirmed
 and forgot can reach a peer after the comparison, and its leader then counts both.
 
-**Tests.** `testing/regressions/fleet/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py` is expected to fail.
+**Tests.** `testing/regressions/fleet/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py` demands that the
+revocation works, and that the reagent waits and then runs once after the vouch.
 `fleet/the-host-cannot-vouch-for-a-rebooted-node.py` and `core/one-node-down-and-a-past-reboot-keep-a-worker-from-starting.py` hold.

@@ -162,3 +162,41 @@ async def read_message(source):
     return header + longer + mask + masked, (int.from_bytes(masked) ^ int.from_bytes(key)).to_bytes(
         len(masked)
     )
+
+
+def recover_at_a_second_holder(is_left):
+    """Two machines use the ticket of `seq2`. The first runs FC1, and the coordinator is recovered at the other."""
+    with Rig() as rig:
+
+        def use_ticket(folder):
+            init = rig.cli("worker", "init", "--dir", folder, "--fleet", ticket, user="workstation", ok=False)
+            if init.returncode == 0:
+                with open(rig.dir / folder / "worker.toml", "a") as config:
+                    config.write(rig.counted_tasks())
+                rig.start_worker(folder)
+            return init.returncode == 0
+
+        volume = node_on_a_volume(rig, 0)
+        rig.add_user(), found_with_a_hub(rig), rig.cli("fleet", "status", "--wait", "60s")
+        invite(rig, "ada"), invite(rig, "bob")
+        rig.cli("fleet", "coordinator", "--wait", "60s")
+        if is_left:
+            rig.kill("hub")
+        ticket = rig.cli("fleet", "enrol", "seq2").stdout.strip()
+        with hidden_afterwards(rig, volume, not os.environ.get("CONTROL")):
+            if is_left:
+                rig.start_worker("hub")
+            until(lambda: use_ticket("seq2"), "set-up: the first use of the ticket", 60)
+            until(
+                lambda: rig.cli("run", "seq2", *FC1, user="ada", ok=False).returncode == 0, "set-up: FC1", 90
+            )
+            rig.kill("seq2"), rig.kill("hub")
+        if use_ticket("other"):
+            recovery = ("fleet", "coordinator", "seq2", "--recover", "--without", "hub", "--wait", "30s")
+            said = rig.cli(*recovery, ok=False).stderr
+            rig.cli("run", "seq2", *FC1, user="bob", ok=False)
+            started_once(rig)
+            need("another machine" in said, f"the recovery says {said!r}")
+        else:
+            need(os.environ.get("CONTROL"), "set-up: the second use of the ticket was refused")
+        started_once(rig)

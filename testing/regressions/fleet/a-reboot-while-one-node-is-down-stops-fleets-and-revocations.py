@@ -1,4 +1,4 @@
-"""One node is down. Another reboots, and is back at once."""
+"""One node is down. Another reboots, and is back at once. A revocation works, and a reagent waits for the host's word."""
 
 from reboots import *
 
@@ -13,12 +13,18 @@ def case_a_fleet_works_on_two_of_three_nodes():
         rig.cli("run", "seq", "reagent", "tag=b", "--key", "b")
         rig.off("relay0", reboot=TRIGGER), rig.start_relay(0)
         time.sleep(3)
-        job = rig.job("run", "seq", "reagent", "tag=c", "--key", "c", "--wait", "25s")
+        reagent = ("run", "seq", "reagent", "tag=c", "--key", "c", "--wait", "25s")
+        job = rig.job(*reagent)
         revoked = rig.cli("fleet", "revoke", "bob", ok=False)
-        need(
-            job.get("state") == "succeeded" and revoked.returncode == 0,
-            f"the job is {job.get('state')}, and `fleet revoke` says {revoked.stderr.strip()!r}",
-        )
+        need(revoked.returncode == 0, f"`fleet revoke` says {revoked.stderr.strip()!r}")
+        if TRIGGER:
+            need(job.get("state") == "pending" and not rig.starts()["c"], f"with no vouch, the job is {job}")
+            rig.cli("relay", "vouch", "--dir", rig.dir / "relay0")
+            job = rig.job(*reagent)
+        need(job.get("state") == "succeeded", f"the job is {job}")
+        bobs = rig.job("run", "seq", "spend", "tag=bob", "--wait", "25s", user="bob")
+        need(bobs.get("error", {}).get("code") == "not_allowed", f"Bob's job is {bobs}")
+        need(+rig.starts() == {"a": 1, "b": 1, "c": 1}, f"the starts are {rig.starts()}")
 
 
 main(globals())

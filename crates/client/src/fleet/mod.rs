@@ -203,6 +203,12 @@ impl Fleet {
     ) -> Result<T> {
         let _turn = file::lock_for_edit(&self.home).await?;
         self.read(PATIENCE).await?;
+        // The coordinator judges a change, but never sees one that an old roster has ruled out.
+        if !self.is_current()
+            && self.replica.edit(Now::system()).is_none_or(|mut it| change(&mut it).is_err())
+        {
+            self.read_patiently(PATIENCE).await?;
+        }
         self.publish_what_is_owed().await?;
         self.change(change).await
     }
@@ -211,7 +217,7 @@ impl Fleet {
     /// While the mirrors are away, which is when a worker's status matters most, the saved one will do.
     pub async fn repair(&mut self) -> Result<()> {
         let _turn = file::lock_for_edit(&self.home).await?;
-        match self.read(BRIEF_PATIENCE).await {
+        match self.read_patiently(BRIEF_PATIENCE).await {
             Err(error @ Error::Fleet(FleetError::Unread(_))) if self.is_admin() => {
                 tracing::warn!("{error}; going on with the roster that was last read");
                 return Ok(());
@@ -238,6 +244,20 @@ impl Fleet {
 
     pub async fn read(&mut self, patience: Duration) -> Result<()> {
         self.replica.read(Now::system());
+        self.finish_read(patience).await
+    }
+
+    /// For a roster that is shown or judged by. Only the coordinator is sure to know who has joined.
+    async fn read_patiently(&mut self, patience: Duration) -> Result<()> {
+        self.replica.read_patiently(Now::system());
+        self.finish_read(patience).await?;
+        if !self.is_current() && self.is_admin() {
+            tracing::warn!("without the coordinator's answer, the roster may be out of date");
+        }
+        Ok(())
+    }
+
+    async fn finish_read(&mut self, patience: Duration) -> Result<()> {
         self.settle(patience).await.map_err(FleetError::Unread)?;
         // A worker seals its backup to an administrator, whose keys it finds in the directory.
         if let Some(link) = self.link.as_ref().filter(|_| self.is_admin()) {
@@ -267,7 +287,7 @@ impl Fleet {
     pub(crate) async fn joined(home: &Home) -> Result<Vec<Self>> {
         let mut fleets = Self::all(home)?;
         for fleet in &mut fleets {
-            fleet.read(PATIENCE).await?;
+            fleet.read_patiently(PATIENCE).await?;
         }
         fleets.retain(|fleet| fleet.replica.own_entry().is_some());
         if let Some(fleet) = fleets.iter().find(|fleet| !fleet.is_current()) {

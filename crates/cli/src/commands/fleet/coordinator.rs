@@ -103,6 +103,14 @@ impl Admin<'_> {
 
     async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
         let found = self.find(worker).await;
+        // Its upload would end the census's wait for whoever used that ticket first.
+        ensure!(
+            !recover
+                || self.fleet.roster().coordinators_address().is_none()
+                || self.unused_tickets().iter().all(|ticket| ticket.name != worker),
+            "nothing was changed, since the last coordinator may have let another machine use the \
+             ticket of {worker}. Recover at a worker that has joined, or enrol one under a new name"
+        );
         let address =
             found.or_else(|error| self.fleet.newcomer(worker).filter(|_| recover).ok_or(error))?;
         if let Some(wait) = wait {

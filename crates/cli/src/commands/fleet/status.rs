@@ -43,6 +43,7 @@ impl Admin<'_> {
         let all = json!({
             "fleet": self.fleet.name(),
             "roster_version": roster.version(),
+            "current": self.fleet.is_current(),
             "left_edits": self.fleet.left_edits(),
             "coordinator": self.coordinators_name(),
             "workers": rows,
@@ -52,7 +53,7 @@ impl Admin<'_> {
         });
         match only {
             Some(_) => self.format.print(&rows[0], || text::outline(&rows[0]))?,
-            None => self.format.print(&all, || table(&rows, &unused))?,
+            None => self.format.print(&all, || table(&rows, &unused, self.fleet.is_current()))?,
         }
         Ok(exit_code(&unconfirmed, patience))
     }
@@ -70,7 +71,8 @@ impl Admin<'_> {
             let admin = person.address().is_some_and(|address| admins.contains(&address));
             let (groups, address) =
                 (Vec::from_iter(access.groups_of(&person.name)), person.address());
-            let state = if admin { "administrator" } else { state(person) };
+            let state =
+                if admin { "administrator" } else { state(person, self.fleet.is_current()) };
             json!({ "name": person.name, "state": state, "groups": groups, "address": address })
         }));
         people.sort_by_key(|person| person["name"].to_string());
@@ -87,8 +89,8 @@ impl Admin<'_> {
             let expires = expires_ms.map(text::time);
             json!({ "to": to, "worker": worker, "tasks": tasks, "expires": expires })
         };
-        let all =
-            json!({ "people": people, "grants": Vec::from_iter(grants.into_iter().map(grant)) });
+        let grants = Vec::from_iter(grants.into_iter().map(grant));
+        let all = json!({ "people": people, "grants": grants, "current": self.fleet.is_current() });
         crate::output::note("a grant with no worker or no tasks listed is for all of them");
         self.format.print(&all, || text::outline(&all))?;
         Ok(ExitCode::SUCCESS)
@@ -141,15 +143,16 @@ pub fn warn_of_clock(worker: &str, status: &Value) {
     }
 }
 
-fn state(party: &Party) -> &'static str {
+fn state(party: &Party, is_current: bool) -> &'static str {
     match party.address() {
         Some(_) => "joined",
+        None if !is_current => "not known to have joined",
         None if Now::system().wall_ms < party.expires_ms => "invited",
         None => "invitation expired",
     }
 }
 
-fn table(workers: &[Value], unused: &[&Party]) -> String {
+fn table(workers: &[Value], unused: &[&Party], is_current: bool) -> String {
     let heading = [
         "WORKER",
         "STATE",
@@ -178,7 +181,8 @@ fn table(workers: &[Value], unused: &[&Party]) -> String {
         row.push(waiting.unwrap_or_default().into());
         row
     };
-    let unused = unused.iter().map(|worker| vec![worker.name.clone(), state(worker).into()]);
+    let unused =
+        unused.iter().map(|worker| vec![worker.name.clone(), state(worker, is_current).into()]);
     text::table(
         [heading.map(Into::into).into()].into_iter().chain(workers.iter().map(row)).chain(unused),
     )

@@ -66,6 +66,7 @@ struct Errand {
     /// What the mirrors have yet to be told.
     post: Option<Post>,
     is_read: bool,
+    is_patient: bool,
     /// The coordinator is silent, so an administrator asks the mirrors who has joined of late.
     wants_uses: bool,
     asked: BTreeSet<Address>,
@@ -271,6 +272,12 @@ impl Replica {
         self.errand = Errand { is_open: true, is_read: true, own, refusal, ..Errand::default() };
         self.ask_mirrors(now.tick);
         self.handle_timeout(now);
+    }
+
+    /// A read that gives a coordinator which has lost its relay node the time to dial another.
+    pub fn read_patiently(&mut self, now: Now) {
+        self.read(now);
+        self.errand.is_patient = true;
     }
 
     /// `None` unless this identity is an administrator. Read first.

@@ -11,6 +11,7 @@ use std::{mem, time::Duration};
 const FOR_A_READ: Patience = Patience(Duration::from_secs(5), Duration::ZERO);
 /// A coordinator that the relay calls absent may only be dialling again.
 const FOR_A_CHANGE: Patience = Patience(Duration::from_secs(10), Duration::from_secs(2));
+const FOR_A_PATIENT_READ: Patience = Patience(FOR_A_READ.0, FOR_A_CHANGE.1);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
@@ -106,12 +107,15 @@ impl Replica {
         let (peer, own) = (self.peer.get_or_insert_with(new), self.errand.own.as_ref());
         let mut changes = self.history.pending();
         changes.sort_by_key(|change| Some(change) == own);
-        peer.begin(
-            &self.history,
-            changes,
-            if own.is_some() { FOR_A_CHANGE } else { FOR_A_READ },
-            now,
-        );
+        // Any number of newcomers may be off.
+        let is_newcomer = self.history.state().host != Some(address)
+            && self.users.values().any(|&it| it == address);
+        let patience = match own {
+            Some(_) => FOR_A_CHANGE,
+            None if self.errand.is_patient && !is_newcomer => FOR_A_PATIENT_READ,
+            None => FOR_A_READ,
+        };
+        peer.begin(&self.history, changes, patience, now);
     }
 
     pub(super) fn handle_heard(&mut self, peer: Address, heard: Heard, now: Now) {

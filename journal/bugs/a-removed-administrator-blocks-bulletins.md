@@ -1,0 +1,10 @@
+# A removed administrator can block the others' bulletins
+
+**Open.** **Found by** reading, and not yet reproduced.
+
+**How it would show.** No mirror has heard of an administrator's removal, as after the loss of them all. They then take her bulletin, which can make
+them refuse the other administrators'. Those administrators' commands then fail.
+
+**Cause.** A mirror learns who is in office only from bulletins, and has no log by which to choose between two that remove each other's signers.
+
+**What to do.** After such a loss, have a present administrator run `fleet status` at once.
