@@ -207,11 +207,15 @@ impl<S> Uplink<S> {
     pub fn handle_lost(&mut self, failure: Failure, now: Now) {
         let Some(Connection { socket, line, url, .. }) = self.current.take() else { return };
         self.outputs.push_back(Output::Close(socket));
-        if matches!(failure, Failure::Line(LineError::Refused(_))) {
+        let is_refused = matches!(failure, Failure::Line(LineError::Refused(_)));
+        if is_refused {
             self.reload_tokens();
         }
         self.pace.handle_move();
-        self.redial.set_eager(line.is_in_demand());
+        // A login that was cut short, as when nodes die one after another, says nothing of demand.
+        if line.is_open() || is_refused {
+            self.redial.set_eager(line.is_in_demand());
+        }
         self.redial.handle_lost(url, now);
         // The owner never knew of that connection, and a better one is already there.
         if matches!(failure, Failure::Left) && !line.was_announced() {

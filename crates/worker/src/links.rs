@@ -75,6 +75,16 @@ impl Failover {
         is_wanted.then_some(event)
     }
 
+    /// Whether the worker can commit, although clients cannot reach it.
+    pub fn is_serving_link_behind(&self) -> bool {
+        self.is_mirror_link_up && !self.is_serving_link_up
+    }
+
+    /// Whether this event of the mirror link is a reason for the serving link to dial at once.
+    pub fn wakes_serving_link(&self, event: &LinkEvent) -> bool {
+        *event == LinkEvent::Up && !self.is_serving_link_up
+    }
+
     pub fn share(&self, command: LinkCommand) -> Shares {
         match (command, self.shortcut()) {
             (command, _) if self.is_active => {
@@ -132,6 +142,19 @@ mod tests {
         assert_eq!(links.handle_serving_link(list.clone()), Some(list));
         assert_eq!(links.handle_mirror_link(Up), Some(Up));
         assert!(!links.is_active);
+    }
+
+    #[test]
+    fn the_serving_link_is_behind_while_only_the_other_is_up() {
+        let mut links = both_up();
+        links.handle_serving_link(down());
+        links.handle_mirror_link(down());
+        assert!(links.wakes_serving_link(&Up) && !links.wakes_serving_link(&down()));
+        assert!(!links.is_serving_link_behind());
+        links.handle_mirror_link(Up);
+        assert!(links.is_serving_link_behind());
+        links.handle_serving_link(Up);
+        assert!(!links.is_serving_link_behind() && !links.wakes_serving_link(&Up));
     }
 
     #[test]

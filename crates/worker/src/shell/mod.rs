@@ -8,6 +8,7 @@ mod launcher;
 mod metrics;
 mod originals;
 mod outputs;
+mod presence;
 mod privacy;
 mod restore;
 mod settings;
@@ -95,6 +96,7 @@ struct Shell {
     stopping: Option<Stopping>,
     /// The numbers of the commands that are answered at the exit.
     waiting_stops: Vec<u64>,
+    presence: presence::Presence,
     last_sweep_wait: Duration,
 }
 
@@ -246,6 +248,7 @@ pub async fn serve<L: Launcher + 'static>(
         alarm: Alarm::default(),
         stopping,
         waiting_stops: Vec::new(),
+        presence: Default::default(),
         last_sweep_wait: stopping::LAST_SWEEP_WAIT,
     };
     let result = poll_fn(|cx| shell.poll(cx)).await;
@@ -280,6 +283,9 @@ impl Shell {
             self.carry_out_effects()?;
         }
         while let Poll::Ready(event) = self.mirror_link.poll_recv(cx) {
+            if self.failover.wakes_serving_link(&event) {
+                self.link.retry_now();
+            }
             if let Some(event) = self.failover.handle_mirror_link(event) {
                 self.worker.handle_link(event, began)?;
             }
@@ -290,6 +296,7 @@ impl Shell {
                 self.worker.handle_link(event, began)?;
             }
         }
+        self.presence.set_behind(self.failover.is_serving_link_behind());
         while let Some(call) = self.calls.pop() {
             let now = Now::system();
             self.worker.handle_link(LinkEvent::Delivery(call), now)?;
@@ -383,7 +390,7 @@ impl Shell {
             self.begin_to_stop(wait, now);
             self.waiting_stops.extend(wait.then_some(self.commands));
         }
-        self.askers.insert(self.commands, asker);
+        self.askers.insert(self.commands, self.presence.hold(&command, asker));
         Ok(self.worker.handle_command(self.commands, command, now)?)
     }
 

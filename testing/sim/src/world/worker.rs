@@ -321,6 +321,7 @@ impl World {
         }
         let Some(Process { worker, failover, .. }) = self.process(copy) else { return };
         let is_back = role == Role::Control && event == LinkEvent::Up;
+        let wakes_serving_link = role == Role::Mirrors && failover.wakes_serving_link(&event);
         let event = match role {
             Role::Mirrors => failover.handle_mirror_link(event),
             _ => failover.handle_serving_link(event),
@@ -328,6 +329,8 @@ impl World {
         if is_back {
             worker.handle_reconnected();
             self.retry_now(Who::Copy(copy), Role::Mirrors);
+        } else if wakes_serving_link {
+            self.retry_now(Who::Copy(copy), Role::Control);
         }
         self.step_worker(copy, |worker, now| {
             event.map_or(Ok(()), |it| worker.handle_link(it, now))
