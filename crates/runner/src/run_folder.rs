@@ -11,7 +11,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use sealrun_protocol::Address;
-use sealrun_storage::replace_file;
+use sealrun_storage::{is_unfinished, replace_file};
 
 use crate::folders::{self, Folders, if_present};
 use crate::import::{self, Mode};
@@ -98,11 +98,10 @@ pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
 fn bring_unnamed(dir: &Path, to: &Path, worker: Address) -> io::Result<()> {
     // A folder that cannot be read is another account's.
     let names = dir.parent().and_then(|it| folders::names_in(it).ok()).unwrap_or_default();
-    let is_run_folder = |name: &&PathBuf| {
-        name.extension().is_some_and(|it| it.as_bytes().starts_with(INSIDE.as_bytes()))
-    };
     let address = worker.to_string();
-    for found in names.iter().filter(is_run_folder).map(|name| dir.with_file_name(name)) {
+    for found in
+        names.iter().filter(|it| has_run_folder_name(it)).map(|name| dir.with_file_name(name))
+    {
         let is_its_own = matches!(marker(&found), Ok(Some((named, _))) if named == address);
         if is_its_own && found != to && is_trusted(&found, dir)? && shims_in(&found)? == 0 {
             import::import(&found, to, mode_for(&found, dir)?).map_err(|error| {
@@ -111,6 +110,18 @@ fn bring_unnamed(dir: &Path, to: &Path, worker: Address) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether it is named like a run folder, and holds at most a marker or a draft of one.
+pub(crate) fn is_being_made(dir: &Path) -> bool {
+    let is_marker =
+        |name: &PathBuf| name.to_str().is_some_and(|it| it == MARKER || is_unfinished(it));
+    has_run_folder_name(dir)
+        && folders::names_in(dir).is_ok_and(|names| names.iter().all(is_marker))
+}
+
+fn has_run_folder_name(dir: &Path) -> bool {
+    dir.extension().is_some_and(|it| it.as_bytes().starts_with(INSIDE.as_bytes()))
 }
 
 fn mode_for(run_folder: &Path, dir: &Path) -> io::Result<Mode> {
