@@ -130,7 +130,12 @@ impl Sandbox {
 
     fn hide_newcomers(&mut self) -> io::Result<()> {
         for path in &self.private {
-            let found = self.private_probes.ask(path, find)?.map(if_reachable).transpose()?;
+            let found = match &self.form {
+                // Each job's own path leads this way, so a thread would guard against nothing.
+                Form::Covered(cover, _) if path.starts_with(cover) => Some(find(path)),
+                _ => self.private_probes.ask(path, find)?,
+            };
+            let found = found.map(if_reachable).transpose()?;
             if let Some((path, meta)) = found.flatten().filter(|it| !self.form.is_cover(&it.1)) {
                 self.form.hide(path, meta.is_dir())?;
             }
