@@ -1,6 +1,6 @@
 # A scene lost both disks at once
 
-**Found by** CI, and then in about one run of 60 on a busy machine.
+**Found by** CI, and then in 3 of 60 runs on a busy machine.
 
 **How it showed.** The outside check's scene `one_mirror` waited for good for its worker to have all its copies.
 
