@@ -27,7 +27,7 @@ Example:
         at: Folder,
         #[command(flatten)]
         relays: Relays,
-        /// The user who may run all its tasks, and who alone can rebuild it
+        /// The user who may run all its tasks, and who can rebuild it
         #[arg(long, value_name = "ADDRESS", required_unless_present = "fleet")]
         owner: Option<Address>,
         /// From `sealrun fleet enrol`, or - for standard input. A worker already in DIR joins as it is
@@ -149,7 +149,8 @@ Examples:
   sealrun worker mirrors --dir seq --use sr1... --use sr1... --use sr1...
   sealrun worker mirrors --dir seq --declare-dead sr1...")]
     Mirrors(Mirrors),
-    /// Rebuild a worker, with its tasks, users and results, on an empty disk. Run it as the owner
+    /// Rebuild a worker, with its tasks, users and results, on an empty disk. Run it as the owner,
+    /// or as an administrator of its fleet
     #[command(after_help = "\
 Example:
   sealrun worker recover --dir seq-new seq
