@@ -37,7 +37,8 @@ Only the chosen options were built. The others were rejected by argument.
   fills undid each other for ever. Members now report their room first, and a fill under a lower ballot is refused.
 - The list of disks on which left items relied is gone, since the items now move with the log.
 
-A survey makes a quorum's copies and no more. So an uncollected result loses its spare third copy in a move, until its worker runs again.
+At first a survey made a quorum's copies and no more, so an uncollected result
+[lost its spare third copy in a move](bugs/a-move-lost-the-spare-copy.md).
 
 ## Measured
 

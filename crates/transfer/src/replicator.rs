@@ -95,8 +95,6 @@ struct Tracked {
     local: Pieces,
     /// A job waits for it.
     is_awaited: bool,
-    /// Every member should have it.
-    wants_spare: bool,
     /// The mirrors that are being filled, and those that were replaced for their pace.
     chosen: Vec<Address>,
     too_slow: Vec<Address>,
@@ -166,22 +164,20 @@ impl Replicator {
 
     /// Starts to replicate a blob. If it is `new`, no mirror needs asking what it has.
     pub fn track(&mut self, blob: BlobId, count: u32, new: bool, now: Duration) {
-        let item = Item { blob, count, retention: Retention::Keep, readers: None, overdraft: None };
+        let item = Item {
+            blob,
+            count,
+            retention: Retention::Keep,
+            readers: None,
+            overdraft: None,
+            wants_spare: None,
+        };
         self.arrivals += 1;
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
         let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });
         let (readers, local, chosen, too_slow, reports_from) = Default::default();
-        let tracked = Tracked {
-            item,
-            readers,
-            rank,
-            local,
-            is_awaited: new,
-            wants_spare: false,
-            chosen,
-            too_slow,
-            reports_from,
-        };
+        let tracked =
+            Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow, reports_from };
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
@@ -199,11 +195,14 @@ impl Replicator {
     }
 
     /// The members beyond a quorum fetch it too, if they can. They are never sent it.
-    pub fn set_spare(&mut self, blob: BlobId, wants_spare: bool) {
-        if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| it.wants_spare != wants_spare)
-        {
-            tracked.wants_spare = wants_spare;
+    pub fn set_spare(&mut self, blob: BlobId, wants_spare: bool, now: Duration) {
+        let Some(Tracked { item, .. }) = self.blobs.get_mut(&blob) else { return };
+        if item.wants_spare.is_some() != wants_spare {
+            item.wants_spare = wants_spare.then_some(true);
             self.to_place.insert(blob);
+            // The holders must know, to make it again while the worker is off.
+            let told = self.mirrors.iter_mut().filter(|it| wants_spare && it.may_hold(blob));
+            told.for_each(|mirror| mirror.ask([blob], now));
         }
     }
 

@@ -179,6 +179,9 @@ pub struct Item {
     /// A result may pass its worker's quota by so many pieces, which the inputs of open jobs hold.
     #[n(4)]
     pub overdraft: Option<u32>,
+    /// Every member should have it. A mirror remembers that for as long as it has the blob.
+    #[n(5)]
+    pub wants_spare: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -3,7 +3,7 @@
 //! The files are all the state there is. A partial one is as long as its whole blob, so the room
 //! that was promised to it survives a restart.
 
-use super::{Gate, Limits, lock, readers};
+use super::{Gate, Limits, lock, readers, spares};
 use sealrun_protocol::{
     Address, BlobId,
     left::{is_tray, tray},
@@ -69,6 +69,8 @@ pub struct Damaged {
 pub struct Held {
     pub stored: Arc<Stored>,
     pub readers: Option<Readers>,
+    /// Every member should have it.
+    pub wants_spare: bool,
     pub folder: Arc<dyn Folder>,
     pub blob: BlobId,
     /// As `stored` last knew them, for callers that must not wait for the disk.
@@ -118,6 +120,7 @@ impl Catalog {
         for worker in workers {
             let folder = catalog.folder_of(worker);
             let mut readers = readers::list(&*folder)?;
+            let mut marks = spares::list(&*folder)?;
             for (blob, file) in stored::list_in(&*folder)? {
                 let promised = bytes(PieceFile::count(file.len));
                 let written = if stored::is_partial(&file) { file.allocated } else { promised };
@@ -125,6 +128,7 @@ impl Catalog {
                 catalog.change((worker, blob), |entry| {
                     (entry.promised, entry.written) = (promised, written);
                     entry.held.readers = readers.remove(&blob);
+                    entry.held.wants_spare = marks.remove(&blob);
                     if !stored::is_partial(&file) {
                         *lock(&entry.held.pieces) = pieces(0..PieceFile::count(file.len));
                     }
@@ -136,6 +140,7 @@ impl Catalog {
             }
             // A crash left these without their blobs.
             readers.iter().for_each(|(&blob, stray)| readers::remove(&*folder, blob, stray));
+            marks.into_iter().for_each(|blob| spares::remove(&*folder, blob));
         }
         Ok(catalog)
     }
@@ -312,6 +317,10 @@ impl Catalog {
         self.change((worker, blob), |entry| entry.held.readers = readers);
     }
 
+    pub fn set_spare(&mut self, worker: Address, blob: BlobId) {
+        self.change((worker, blob), |entry| entry.held.wants_spare = true);
+    }
+
     /// Call it once the blob's files are gone, so that nothing is promised their room too soon.
     pub fn remove(&mut self, worker: Address, blob: BlobId) {
         self.change((worker, blob), |entry| (entry.promised, entry.written) = (0, 0));
@@ -344,7 +353,8 @@ impl Catalog {
                 }
                 *known = it.held;
             });
-            let held = Held { stored, readers: None, folder, blob, pieces, naming };
+            let held =
+                Held { stored, readers: None, wants_spare: false, folder, blob, pieces, naming };
             Entry { held, promised: 0, written: 0, is_idle: false }
         });
     }
@@ -385,6 +395,9 @@ impl Held {
     pub fn remove(&self) -> io::Result<()> {
         self.stored.try_remove()?;
         self.readers.iter().for_each(|it| readers::remove(&*self.folder, self.blob, it));
+        if self.wants_spare {
+            spares::remove(&*self.folder, self.blob);
+        }
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use super::{Blobs, Copying, Fetched, Want, catalog::Stock, lock, writer::unless_sync_failed};
 use crate::survey::{Holding, Name};
 use sealrun_protocol::{Address, BlobId};
-use sealrun_transfer::pieces::Piece;
+use sealrun_transfer::{pieces::Piece, wire::Urgency};
 use std::{io, time::Duration};
 
 impl Blobs {
@@ -15,7 +15,7 @@ impl Blobs {
     /// The same for a blob that a survey has found short of copies.
     pub(crate) fn repair(&self, want: Want) {
         let mut catalog = self.catalog();
-        if catalog.get(want.owner, want.item.blob).is_none() {
+        if want.urgency != Urgency::Spare && catalog.get(want.owner, want.item.blob).is_none() {
             catalog.repairs.insert((want.owner, want.item.blob));
         }
         drop(catalog);
@@ -79,7 +79,7 @@ impl Blobs {
             };
             catalog.stock(owner, from).map(move |Stock { held, count, is_whole }| {
                 let (name, readers) = (Name::Blob(owner, held.blob), held.reader_list().to_vec());
-                Holding { name, count, is_whole, readers }
+                Holding { name, count, is_whole, readers, wants_spare: held.wants_spare }
             })
         };
         let all = catalog.owners(worker).flat_map(of_owner);
@@ -101,6 +101,7 @@ impl Blobs {
         if let Some(new) = &readers {
             self.change_readers((owner, item.blob), new, |it| it.has_older_readers_than(new))?;
         }
+        self.note_spare(owner, item);
         let all = held.stored.write(item.count, pieces)?;
         self.catalog().written(owner, item.blob, &all);
         Ok(true)

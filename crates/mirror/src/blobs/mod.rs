@@ -11,6 +11,7 @@ mod copies;
 mod gate;
 mod readers;
 mod server;
+mod spares;
 mod writer;
 
 pub use copier::{Copying, Fetched, Want};
@@ -29,7 +30,7 @@ use sealrun_storage::folder::{Folder, unless_missing};
 use sealrun_transfer::{
     answer::Answer,
     download::Arrival,
-    wire::{Message, Readers},
+    wire::{Item, Message, Readers},
 };
 use std::{
     collections::{BTreeMap, HashSet},
@@ -217,6 +218,16 @@ impl Blobs {
         readers::replace(&held, new).inspect_err(|_| set(held.readers.clone()))?;
         // A new blob's first write syncs the folder anyway.
         if held.stored.try_held()?.is_empty() { Ok(()) } else { held.folder.sync_names() }
+    }
+
+    /// It blocks. After a failure, the next order or piece tries again.
+    fn note_spare(&self, worker: Address, item: Item) {
+        let get = |_| self.catalog().get(worker, item.blob).filter(|held| !held.wants_spare);
+        if let Some(held) = item.wants_spare.filter(|&it| it).and_then(get)
+            && spares::mark(&*held.folder, item.blob).is_ok()
+        {
+            self.catalog().set_spare(worker, item.blob);
+        }
     }
 
     fn catalog(&self) -> MutexGuard<'_, Catalog> {

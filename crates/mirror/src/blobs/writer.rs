@@ -263,6 +263,7 @@ impl Writer {
         if let Some(readers) = readers.filter(|new| held.readers.as_ref() != Some(new)) {
             self.blobs.change_readers((worker, item.blob), &readers, |_| true)?;
         }
+        self.blobs.note_spare(worker, item);
         let stored = held.stored;
         if !fits || pieces.is_empty() {
             return done(&stored.try_held()?, !fits);

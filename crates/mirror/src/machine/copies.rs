@@ -207,7 +207,13 @@ impl<D: Disk> Mirror<D> {
 
     fn holdings(&self, worker: Address, after: Option<Name>, most: usize) -> Vec<Holding> {
         let names = self.left.all_ids(worker).into_iter().map(Name::Item);
-        let item = |name| Holding { name, count: 0, is_whole: true, readers: Vec::new() };
+        let item = |name| Holding {
+            name,
+            count: 0,
+            is_whole: true,
+            readers: Vec::new(),
+            wants_spare: false,
+        };
         let mut all = Vec::from_iter(names.filter(|&name| Some(name) > after).take(most).map(item));
         if let Some(blobs) = &self.blobs {
             all.extend(blobs.holdings(worker, after, most - all.len()));

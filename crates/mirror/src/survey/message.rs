@@ -109,6 +109,9 @@ pub struct Holding {
     pub is_whole: bool,
     #[n(3)]
     pub readers: Vec<Address>,
+    /// Every member should have it.
+    #[n(4)]
+    pub wants_spare: bool,
 }
 
 /// Items come first, since a mirror takes a left input only once it has an item that names it.

@@ -26,7 +26,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// A quorum of the `members` is to hold all that any page lists as whole.
+    /// A quorum of the `members` is to hold all that any page lists as whole. A missing spare copy
+    /// is fetched too, but does not count as short.
     pub fn new(own: Address, members: &[Address], pages: &BTreeMap<Address, Page>) -> Self {
         let unfinished = pages.values().filter(|page| !page.is_last);
         let next = unfinished.filter_map(|page| Some(page.holdings.last()?.name)).min();
@@ -46,7 +47,31 @@ impl Plan {
             let held = sources.iter().filter(|it| members.contains(it)).count();
             let lacking = quorum::size(members.len()).saturating_sub(held);
             let Some(&first) = sources.first() else { continue };
+            let wants_spare = copies.values().any(|it| it.wants_spare);
+            let want = |urgency| {
+                let Name::Blob(owner, blob) = name else { return None };
+                let lists = copies.values().map(|it| &it.readers);
+                let newest = lists.max_by_key(|list| list.first().map(date_of));
+                Some(Want {
+                    owner,
+                    item: Item {
+                        blob,
+                        count,
+                        retention: Retention::Keep,
+                        readers: None,
+                        overdraft: None,
+                        wants_spare: wants_spare.then_some(true),
+                    },
+                    pieces: pieces(0..count),
+                    sources: sources.clone(),
+                    readers: newest.and_then(|list| Readers::new(list)),
+                    urgency,
+                })
+            };
             if lacking == 0 {
+                if wants_spare && members.contains(&own) && !sources.contains(&own) {
+                    plan.blobs.extend(want(Urgency::Spare));
+                }
                 if let (Name::Item(id), false) = (name, copies.contains_key(&own)) {
                     unheld.push((first, id));
                 }
@@ -67,24 +92,7 @@ impl Plan {
             match name {
                 _ if !takers.contains(&own) => {}
                 Name::Item(id) => plan.items.entry(first).or_default().push(id),
-                Name::Blob(owner, blob) => {
-                    let lists = copies.values().map(|it| &it.readers);
-                    let newest = lists.max_by_key(|list| list.first().map(date_of));
-                    plan.blobs.push(Want {
-                        owner,
-                        item: Item {
-                            blob,
-                            count,
-                            retention: Retention::Keep,
-                            readers: None,
-                            overdraft: None,
-                        },
-                        pieces: pieces(0..count),
-                        sources,
-                        readers: newest.and_then(|list| Readers::new(list)),
-                        urgency: Urgency::Repair,
-                    });
-                }
+                Name::Blob(..) => plan.blobs.extend(want(Urgency::Repair)),
             }
         }
         // A left input is taken only beside the item that names it, which may be any of these.
@@ -106,8 +114,13 @@ mod tests {
     }
 
     fn page(blobs: &[u8], is_last: bool, room: u64) -> Page {
-        let holding =
-            |&blob| Holding { name: name(blob), count: 1, is_whole: true, readers: vec![] };
+        let holding = |&blob| Holding {
+            name: name(blob),
+            count: 1,
+            is_whole: true,
+            readers: vec![],
+            wants_spare: false,
+        };
         Page { holdings: blobs.iter().map(holding).collect(), is_last, room }
     }
 
@@ -129,7 +142,13 @@ mod tests {
 
     #[test]
     fn the_taker_of_a_left_input_also_takes_the_items_that_it_lacks() {
-        let holding = |name, count| Holding { name, count, is_whole: true, readers: vec![] };
+        let holding = |name, count| Holding {
+            name,
+            count,
+            is_whole: true,
+            readers: vec![],
+            wants_spare: false,
+        };
         let (id, tray) = (Hash([7; 32]), sealrun_protocol::left::tray(MEMBERS[0], MEMBERS[1]));
         let (item, input) =
             (holding(Name::Item(id), 0), holding(Name::Blob(tray, BlobId([1; 16])), 1));

@@ -161,6 +161,10 @@ impl Round {
                 let plan = Plan::new(self.own, &self.parties.members, &pages);
                 self.next_page = plan.next.filter(|next| Some(*next) > *after);
                 (self.short, self.items) = (self.short + plan.short, plan.items);
+                if !plan.blobs.is_empty() {
+                    // If the fetch of a spare copy fails, the next round must not skip the pages.
+                    self.digest = self.digest.map(|it| Hash::of(&it.0));
+                }
                 blobs.extend(plan.blobs);
                 // It also has the others look again, which is how a lone left item reaches them.
                 if plan.short > 0 {

@@ -96,7 +96,7 @@ fn id(number: u16) -> BlobId {
 }
 
 fn item(blob: u16, count: u32, retention: Retention) -> Item {
-    Item { blob: id(blob), count, retention, readers: None, overdraft: None }
+    Item { blob: id(blob), count, retention, readers: None, overdraft: None, wants_spare: None }
 }
 
 #[test]

@@ -28,8 +28,14 @@ fn identity(seed: u8) -> Identity {
 fn wanting(room: u64, urgency: Urgency) -> Blobs {
     let limits = Limits { quota_bytes: room * SLOT_BYTES as u64, min_free_bytes: 0 };
     let blobs = Blobs::open(FakeDisk::new().folder("blobs"), limits, identity(0).into()).unwrap();
-    let item =
-        Item { blob: BLOB, count: 1, retention: Retention::Keep, readers: None, overdraft: None };
+    let item = Item {
+        blob: BLOB,
+        count: 1,
+        retention: Retention::Keep,
+        readers: None,
+        overdraft: None,
+        wants_spare: None,
+    };
     let sources = vec![identity(SOURCE).address()];
     blobs.want(Want { owner: WORKER, item, pieces: pieces(0..1), sources, readers: None, urgency });
     blobs

@@ -148,7 +148,8 @@ impl Replicator {
     ) -> Option<Urgency> {
         let tracked = self.blobs.get(&blob)?;
         if !chosen.contains(&mirror.address) {
-            (tracked.wants_spare && !is_short && !mirror.former).then_some(Urgency::Spare)
+            let wants_spare = tracked.item.wants_spare.is_some();
+            (wants_spare && !is_short && !mirror.former).then_some(Urgency::Spare)
         } else if tracked.is_awaited {
             (tracked.item.count as usize > FEW_PIECES).then_some(Urgency::Awaited)
         } else {

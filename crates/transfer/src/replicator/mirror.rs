@@ -154,6 +154,7 @@ impl Mirror {
                     retention: Retention::Drop,
                     readers: None,
                     overdraft: None,
+                    wants_spare: None,
                 });
                 continue;
             };

@@ -300,7 +300,7 @@ impl Manager {
             Call::Delivered(id) => {
                 self.replicator.pushes.remove(id);
                 self.upkeep.uncollected.remove(&id);
-                self.replicator.set_spare(id, false);
+                self.replicator.set_spare(id, false, self.now);
             }
             Call::Forget(id) => self.forget(id),
             Call::Sweep(live) => {

@@ -119,7 +119,7 @@ impl Manager {
             now >= *since + COLLECTED_WITHIN + PIECE_COLLECTED_WITHIN * count
         };
         for (id, _) in upkeep.uncollected.extract_if(.., is_late) {
-            self.replicator.set_spare(id, true);
+            self.replicator.set_spare(id, true, now);
         }
         let is_due =
             now >= upkeep.pinged_at + backoff(FIRST_PING_GAP, upkeep.pings, LONGEST_PING_GAP);

@@ -105,6 +105,28 @@ fn only_a_keyed_result_that_nobody_collects_gets_a_third_copy() -> Result<(), Vi
 }
 
 #[test]
+fn a_spare_copy_is_made_again_while_the_worker_is_off() -> Result<(), Violation> {
+    for (seed, is_keyed, copies) in (0..3).flat_map(|seed| [(seed, true, 3), (seed, false, 2)]) {
+        let mut story = Story::settled(seed)?;
+        story.world.tampering_percent = 0;
+        story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![3] });
+        let owed = story.run_for_a_blob(is_keyed)?;
+        story.world.run_for(15 * SECOND)?;
+        story.world.switch_off(WORKER);
+        for node in 0..3 {
+            story.world.stop(Who::Node(node), Stop::Kill);
+            story.world.run_for(10 * SECOND)?;
+        }
+        for node in 0..3 {
+            story.world.swap_mirror_disk(node, &FakeDisk::new());
+            story.world.run_for(60 * SECOND)?;
+            assert_eq!(story.holders(&owed).len(), copies, "seed {seed}, disk {node}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_running_worker_sends_nothing_to_repair_a_lost_disk() -> Result<(), Violation> {
     for seed in 0..6 {
         let (mut story, owed, [_, lost, _]) = Story::with_holders(seed)?;
