@@ -40,3 +40,39 @@ No mutant yet drops the term from a fill, or has the all-clear overlook a former
 
 `sealrun-lab chores` and `sealrun-lab repair` have [figures](../docs/performance.md#a-hosts-chores). The outside check's scene
 `chores_while_off` does the chores under a live load, crashes and lost messages. Neither found anything that the simulator had not.
+
+## A wrong guess: an upload waits after its holder dies
+
+`upload-starts-again-when-a-holder-dies.py` twice took 19 to 20 s against its limit of 18, and seemed a second slower with handovers.
+Timing each phase of a copy of it showed no such wait. The bytes alone take 12 s, and the node dies after 8 of them.
+
+| Seconds | Runs | Until the upload begins | To the death | After it | In all | Lost by the test's line |
+|---|---|---|---|---|---|---|
+| In a lull, without handovers | 4 | 1.4 to 1.5 | 8.1 | 4.2 to 4.3 | 13.7 to 13.9 | 0.1 to 0.2 |
+| At the same time, with them | 4 | 1.3 to 1.6 | 8.1 | 4.2 to 4.3 | 13.7 to 13.9 | 0.1 to 0.2 |
+| At a load of 150 on 32 cores, without | 8 | 1.5 to 6.1 | 8.6 to 10.4 | 4.3 to 5.0 | 15.1 to 19.0 | 0.6 to 2.7 |
+| At the same time, with them | 8 | 1.3 to 5.6 | 8.5 to 10.5 | 4.3 to 5.3 | 15.3 to 18.5 | 0.6 to 2.8 |
+
+One run in four killed no node, and was as slow as the others. The new holder catches up within 1 to 2 s, while the upload goes on.
+The time goes before the first byte, when the task makes and hashes 120 MB, and in the test's line, which never makes up for waking more
+than 5 ms late. Neither the product nor the script was changed, so the script can still fail on a starved machine.
+
+## Why a repair is slower than the disk
+
+`strace` timed the new disk's syncs in one run of `sealrun-lab repair --mb 1000`, which copied 16 results of 25 MB at 164 MB/s.
+
+- **Results are copied one at a time.** `Copier::may_begin` compares `MOVING_PIECES`, 128, with all the pieces of each running fetch, here 191,
+  and not with those on their way. No two results overlapped, and 8 to 27 ms passed between them, a tenth of the time.
+- **So one transfer's limits bound the node.** A download keeps 48 pieces under way, and each source reads and signs a transfer on one thread.
+- **The disk mostly waits.** There were 582 syncs, of 0.7 MB on average and 1.5 ms at the median. One was under way for 35% of the time.
+
+Raising each limit, in turns, gave these MB/s. The load was 90 to 120 on 32 cores, the runs overlapped, and the disk's own rate varied
+from 245 to 1,514 MB/s, so they show only a direction.
+
+| `MOVING_PIECES` | `LEAST_AT_RISK` of 48 | Of 192 |
+|---|---|---|
+| 128 | 80, 83, 189 | 104, 158, 207 |
+| 1,024 | 149, 214, 234 | 203, 166, 228 |
+
+Several results at once were faster in each round, but still under half of the disk's rate. What bounds them then was not traced. The limits
+stay, since they protect live jobs, and that cost could not be told from the noise.
