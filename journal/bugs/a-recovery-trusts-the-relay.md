@@ -9,9 +9,13 @@ ticket, so nobody waited for the first one's keys.
 **Fixed** for a ticket that is in the administrator's log: `fleet coordinator --recover` refuses that worker. A worker with a new name will do, and the
 census then waits for the old ticket. The test is `fleet/recovery-at-a-tickets-second-holder.py`. The check is in the command, so the simulator does not run it.
 
-**Open** for a ticket that was made while the coordinator was silent, if the relay also hides that it came back and ordered the ticket.
-`fleet/recovery-at-a-left-tickets-second-holder.py` is expected to fail. To refuse that too would end every fleet whose only worker is lost. The
-fix is a ticket that the recovery itself makes, which no earlier coordinator can take. Until then, give a ticket to only one machine.
+**Fixed** too for a ticket that was made while the coordinator was silent, if the relay also hides that it came back and ordered the ticket.
+The census waits for `WORKER/ticket` until an administrator gives that up by name. The tests are `fleet/recovery-at-a-left-tickets-second-holder.py`
+and the story `a_recovery_at_a_newcomer_waits_for_an_earlier_holder_of_its_ticket`. Three other ways were considered and not built:
+
+- To refuse that worker too would end every fleet whose only worker is lost.
+- To wait under the worker's own name would make one waiver give up both machines, although the second may have keys too.
+- A ticket that the recovery itself makes would need no waiver, but is a new way to enrol.
 
 **Open, from reading only.** Such a recovery can also miss a `rotate-key` that only the last host ordered. The old key then counts until that person
 or a worker hands over the entry. A census asks workers and administrators, and cannot wait for every person.

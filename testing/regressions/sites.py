@@ -197,6 +197,11 @@ def recover_at_a_second_holder(is_left):
             rig.cli("run", "seq2", *FC1, user="bob", ok=False)
             started_once(rig)
             need("another machine" in said, f"the recovery says {said!r}")
+            if is_left:
+                until(
+                    lambda: rig.job("fleet", "coordinator")["awaited"] == ["seq2/ticket"],
+                    "a wait for the first holder alone",
+                )
         else:
             need(os.environ.get("CONTROL"), "set-up: the second use of the ticket was refused")
         started_once(rig)

@@ -141,7 +141,7 @@ fn an_invitation_or_a_ticket_is_good_for_one_identity() {
     lab.run("fleet enrol spare").exits(1).says("in use");
     // That first worker never runs.
     let _worker = lab.enrol("seq");
-    lab.change("owner", "coordinator seq --recover --without spare");
+    lab.change("owner", "coordinator seq --recover --without spare --without seq/ticket");
     lab.change("owner", "status seq");
     assert_eq!(lab.users("seq"), ["admin", "bob"]);
     lab.run_as("bob", "run seq use name=a").exits(0);

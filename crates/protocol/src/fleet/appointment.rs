@@ -15,6 +15,9 @@ pub struct Appointment {
     pub host: FactId,
     #[n(2)]
     pub origin: Origin,
+    /// The appointment itself let its host join. Never `Some(false)`.
+    #[n(3)]
+    pub admits_host: Option<bool>,
 }
 
 /// A census outranks every move of the coordinator that it replaces, even one that the relay shows late.
@@ -104,6 +107,17 @@ impl Roster {
         BTreeSet::from_iter(names).into_iter().collect()
     }
 
+    /// The last coordinator may have let another machine use the ticket of a host that a recovery
+    /// admitted. A census waits for that machine under this name, and its waiver has the recovery's ID.
+    pub fn earlier_holders(&self) -> impl Iterator<Item = (FactId, String)> {
+        self.facts().filter_map(|(id, fact)| match fact {
+            Fact::Coordinator(it) if it.admits_host.is_some() => {
+                Some((id, format!("{}/ticket", self.party(it.host)?.name)))
+            }
+            _ => None,
+        })
+    }
+
     pub(super) fn awaits(&self, party: FactId) -> bool {
         self.awaited().any(|id| id == party)
     }
@@ -120,6 +134,8 @@ impl Edit {
             let mut entry = entry.clone();
             entry.keys.push(*user.ok_or_else(|| EditError::NotJoined(worker.into()))?);
             self.roster.insert(host, Fact::Party(entry));
+            self.insert_appointment(host, Origin::Census, Some(true));
+            return Ok(());
         }
         match self.roster.appointment().filter(|_| !recover) {
             Some((_, last)) if last.origin == Origin::Ticket => {
@@ -134,8 +150,9 @@ impl Edit {
 
     /// Lets the coordinator go on without this worker's keys, or without this administrator's word.
     pub fn waive(&mut self, round: Round, name: &str) -> Result<(), EditError> {
-        let [entries, people] = [Kind::Worker, Kind::Person]
+        let [mut entries, people] = [Kind::Worker, Kind::Person]
             .map(|kind| Vec::from_iter(self.named(kind, name).map(|it| it.0)));
+        entries.extend(self.roster.earlier_holders().filter(|it| it.1 == name).map(|it| it.0));
         if entries.is_empty() && people.is_empty() {
             return Err(EditError::Unknown("worker or administrator", name.into()));
         }
@@ -184,6 +201,10 @@ impl Edit {
     }
 
     fn add_appointment(&mut self, host: FactId, origin: Origin) {
+        self.insert_appointment(host, origin, None);
+    }
+
+    fn insert_appointment(&mut self, host: FactId, origin: Origin, admits_host: Option<bool>) {
         let last = self.roster.appointment().map(|(_, it)| it.rank).unwrap_or_default();
         let rank = match origin {
             Origin::Ticket | Origin::First(_) => {
@@ -194,7 +215,7 @@ impl Edit {
                 Rank { censuses: last.censuses.saturating_add(1), lot: self.rng.u64(), moves: 0 }
             }
         };
-        self.insert(Fact::Coordinator(Appointment { rank, host, origin }));
+        self.insert(Fact::Coordinator(Appointment { rank, host, origin, admits_host }));
         if origin == Origin::Census && self.knows_more {
             self.own_entries().into_iter().for_each(|own| _ = self.insert(Fact::Awaited(own)));
         }

@@ -191,9 +191,12 @@ impl Book {
             // The relay can hide that a ticket has been used.
             None => is_census && (worker.is_live() || view.doubtful.contains(id)),
         };
-        let all = view.workers.iter().filter(|(id, _)| !view.waived.contains(&(round, **id)));
-        let names = all.filter(|(id, it)| is_awaited(id, it)).map(|(_, it)| it.name.clone());
-        BTreeSet::from_iter(names).into_iter().collect()
+        let workers = view.workers.iter().filter(|(id, it)| is_awaited(id, it));
+        // No upload can show that a ticket had no other holder.
+        let holders = view.earlier_holders.iter().filter(|_| is_census);
+        let all = workers.map(|(id, it)| (id, &it.name)).chain(holders);
+        let names = all.filter(|(id, _)| !view.waived.contains(&(round, **id))).map(|it| it.1);
+        BTreeSet::from_iter(names).into_iter().cloned().collect()
     }
 
     fn read(&self, (name, place): Row) -> (Address, Claim) {

@@ -18,6 +18,8 @@ pub struct View {
     pub last_host: Option<Party>,
     /// The entries whose tickets may have been used, even if they have since been withdrawn.
     pub doubtful: BTreeSet<FactId>,
+    /// See [`Roster::earlier_holders`].
+    pub earlier_holders: BTreeMap<FactId, String>,
     /// The names of the administrators whose word a census waits for.
     pub awaited_admins: Vec<String>,
     pub restrictions: u64,
@@ -46,6 +48,7 @@ impl View {
             address: roster.coordinators_address(),
             last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
             doubtful: roster.awaited().collect(),
+            earlier_holders: roster.earlier_holders().collect(),
             awaited_admins: roster.awaited_admins(),
             restrictions: roster.restrictions(),
             workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),

@@ -34,6 +34,9 @@ impl Admin<'_> {
             status = self.coordinators_status().await;
         }
         self.print_coordinator(status.as_ref())?;
+        if let Some(Status { delay: Some(Delay::Uploads(awaited)), .. }) = &status {
+            self.note_earlier_holders(awaited);
+        }
         let is_late = wait.is_some() && !status.as_ref().is_some_and(is_open);
         Ok(if is_late { UNCONFIRMED.into() } else { ExitCode::SUCCESS })
     }
@@ -101,9 +104,19 @@ impl Admin<'_> {
         }
     }
 
+    fn note_earlier_holders(&self, awaited: &[String]) {
+        for (_, name) in self.fleet.roster().earlier_holders().filter(|it| awaited.contains(&it.1))
+        {
+            output::note(text::line(&format!(
+                "{name} stands for another machine that may have used that worker's ticket first. If \
+                 you gave the ticket to only one, run `sealrun fleet coordinator --without {name}`"
+            )));
+        }
+    }
+
     async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
         let found = self.find(worker).await;
-        // Its upload would end the census's wait for whoever used that ticket first.
+        // A ticket that the last coordinator is known to have had is never needed for this.
         ensure!(
             !recover
                 || self.fleet.roster().coordinators_address().is_none()

@@ -1,7 +1,7 @@
 //! Keys that were spent before their worker joined, or before the fleet had a coordinator.
 
 use super::{ADA, HUB, Lab, Told};
-use crate::world::Confirmed;
+use crate::{story::fleet::FOR_GOOD, world::Confirmed};
 use sealrun_protocol::{
     Label,
     coordinator::{Family, Namer},
@@ -9,7 +9,7 @@ use sealrun_protocol::{
     message::ClientMessage,
     old_claims::{Batch, Claim, Step},
 };
-use std::time::Duration;
+use std::{sync::mpsc, time::Duration};
 
 #[test]
 fn a_new_worker_waits_for_the_keys_of_one_that_ran_before_it_joined() -> Told {
@@ -41,6 +41,33 @@ fn a_first_ticket_that_two_machines_use_makes_one_coordinator() -> Told {
     let job = lab.run(1, key).expect("it has shown a card");
     lab.idle(60)?;
     assert!(lab.world().lab.waits[&job].contains("founder"));
+    lab.expect_start(key, "it did not run once")
+}
+
+#[test]
+fn a_recovery_at_a_newcomer_waits_for_an_earlier_holder_of_its_ticket() -> Told {
+    let mut lab = Lab::with_workers(0, &[HUB])?;
+    lab.turn_off(HUB);
+    lab.leave_ticket("seq1")?;
+    let past = lab.world().past();
+    lab.turn_on(HUB);
+    lab.idle(10)?;
+    lab.use_ticket_of(1, 0)?;
+    let key = lab.spend(0)?;
+    [0, HUB].into_iter().for_each(|at| lab.turn_off(at));
+    lab.hide_all_since(&past);
+    lab.use_ticket(1)?;
+    lab.idle(10)?;
+    lab.recover(1)?;
+    lab.waive("seq2")?;
+    let job = lab.run(1, key).expect("it has shown a card");
+    lab.idle(60)?;
+    // Neither a second recovery nor a waiver of the worker itself ends that wait.
+    lab.recover(1)?;
+    ["seq1", "seq2"].into_iter().try_for_each(|name| lab.waive(name))?;
+    lab.idle(60)?;
+    let wait = &lab.world().lab.waits[&job];
+    assert!(wait.contains("keys of seq1/ticket."), "{wait}");
     lab.expect_start(key, "it did not run once")
 }
 
@@ -98,6 +125,18 @@ fn a_spent_key_that_today_is_refused_as_ambiguous_is_a_conflict() -> Told {
 }
 
 impl Lab {
+    /// Ada gives out a ticket that no coordinator has confirmed.
+    fn leave_ticket(&mut self, name: &'static str) -> Told {
+        let (sender, made) = mpsc::channel();
+        self.fleet.edit(ADA, move |edit| {
+            let ticket = edit.enrol(name, FOR_GOOD.as_millis() as u64)?;
+            sender.send((name.to_owned(), ticket)).expect("the story waits");
+            Ok(Confirmed::default())
+        })?;
+        self.world().fleet.confirmed.tickets.extend(made.try_iter());
+        Ok(())
+    }
+
     fn old_claim(&mut self, key: &str, claim: Claim) -> Batch {
         let fleet = self.fleet.ticket("seq0").membership.fleet;
         let namer = Namer::of(fleet, self.world().fleet.laptops[ADA].roster()).expect("founded");
