@@ -5,4 +5,6 @@ from synchronised import taken_back
 
 first, second = (["run", worker, "reagent", "tag=FC1", "--key", "FC1"] for worker in ("w", "spare"))
 with taken_back(*first) as rig:
-    rig.cli(*second, ok=False)
+    for user in "alice", "laptop":
+        rig.cli(*second, user=user, ok=False)
+        rig.cli(*first, user=user)

@@ -20,6 +20,7 @@ mod repair;
 mod replaced;
 mod segment;
 mod settled;
+mod spares;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     path::Path,
     sync::Arc,
+    time::SystemTime,
 };
 use survey::{Changes, Survey};
 
@@ -61,6 +63,8 @@ pub struct Outbox {
     has_gap: bool,
     /// The records of a segment that was [`replaced`], until the present one has them too.
     orphans: Vec<Record>,
+    /// The folder's stamp when the [`spares`] were last compared with their segments.
+    restored_at: Option<SystemTime>,
     contention: Arc<Contention>,
 }
 
@@ -109,6 +113,7 @@ impl Outbox {
             parked: None,
             has_gap: false,
             orphans: Vec::new(),
+            restored_at: None,
             contention,
         })
     }
@@ -153,7 +158,7 @@ impl Outbox {
         self.segment = Segment::open(&*self.dir, &name)?;
         self.survey = Survey::new(self.dir.clone(), writer);
         (self.name, self.writer, self.len, self.history) = (name, writer, HEADER_BYTES, None);
-        (self.parked, self.has_gap) = (None, true);
+        (self.parked, self.restored_at, self.has_gap) = (None, None, true);
         self.jobs.clear();
         Ok(())
     }
@@ -198,6 +203,7 @@ impl<'a> Locked<'a> {
     /// With the lock held.
     fn read_to_end(&mut self, header: Header) -> Result<()> {
         self.moved = self.outbox.len == HEADER_BYTES;
+        self.outbox.restore_from_spares()?;
         // Before any record is taken in, since a failed lock hands over none.
         self.changes = self.outbox.changes()?;
         self.catch_up(header)?;
@@ -362,9 +368,11 @@ impl<'a> Locked<'a> {
     fn sync(&self, synced: u64) -> Result<()> {
         let segment = &self.outbox.segment;
         segment.sync()?;
-        self.outbox.note_settled(segment.header()?, synced);
+        let earlier = segment.header()?;
+        self.outbox.note_settled(earlier, synced);
         segment.set_header(Header { synced, closed: true })?;
         segment.sync()?;
+        self.outbox.renew_spare(earlier, synced);
         self.outbox.clear_settled();
         segment.set_header(Header { synced, closed: false })
     }

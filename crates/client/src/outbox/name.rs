@@ -72,7 +72,7 @@ impl Name {
             || (self.writer, &self.suffix) != (active.writer, &active.suffix)
     }
 
-    fn parse(file: &str) -> Option<Self> {
+    pub fn parse(file: &str) -> Option<Self> {
         let (digits, rest) = file.split_at_checked(8)?;
         let named = rest.strip_prefix('-').and_then(Writer::parse);
         let suffix = named.map_or(rest, |(_, suffix)| suffix);

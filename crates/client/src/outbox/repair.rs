@@ -1,6 +1,8 @@
 //! Makes a damaged outbox usable again.
 
-use super::{HEADER_BYTES, Header, Name, Segment, Writer, index, locks::Locks, manifest, newest};
+use super::{
+    HEADER_BYTES, Header, Name, Segment, Writer, index, locks::Locks, manifest, newest, spares,
+};
 use crate::{Error, Result, error::At};
 use sealrun_protocol::Hash;
 use sealrun_storage::folder::Folder;
@@ -36,6 +38,7 @@ pub fn repair(dir: &dyn Folder) -> Result<u64> {
             let suffix = format!(".repaired-{:.16}", Hash::of(&bytes));
             Segment::create(dir, &Name { suffix, ..name.clone() }, &records)?;
         }
+        spares::discard(dir, &name);
         dir.remove(&file).at(path)?;
         index::sweep(dir, |segment, _| segment == file);
     }

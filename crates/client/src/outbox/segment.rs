@@ -60,7 +60,7 @@ pub struct Scan {
 }
 
 impl Segment {
-    pub fn open(dir: &dyn Folder, name: &Name) -> Result<Self> {
+    pub fn open(dir: &dyn Folder, name: &impl ToString) -> Result<Self> {
         let name = name.to_string();
         let path = dir.path().join(&name);
         Ok(Self { file: dir.edit(&name).at(&path)?, path })
@@ -211,7 +211,7 @@ impl Extent {
         Self::up_to(file, file.size()?)
     }
 
-    fn up_to(file: &dyn OpenFile, size: u64) -> io::Result<Self> {
+    pub fn up_to(file: &dyn OpenFile, size: u64) -> io::Result<Self> {
         let len = size.saturating_sub(HEADER_BYTES).min(MARK_BYTES);
         let bytes = &mut [0; MARK_BYTES as usize][..len as usize];
         file.read(size - len, bytes, Cached).map(|()| Self { size, mark: crc32(&[bytes]) })

@@ -189,6 +189,36 @@ fn machines_that_synchronise_a_home_forget_nothing() -> Result<(), Violation> {
     Ok(())
 }
 
+/// No program is running meanwhile. The next may be after a reboot, or on a copy of the home.
+#[test]
+fn a_shorter_copy_of_a_segment_takes_back_no_request() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (mut disk, user) =
+            (story.world.clients[0].disk.copy(), story.world.clients[0].user.clone());
+        let (now, mut jobs) = (story.world.clock(crate::world::Who::Client(0)), Vec::new());
+        disk.allow_links();
+        for _ in 0..12 {
+            let (mut program, folder) = (Program::start(&disk, &user, dice.rng()), outbox(&disk));
+            program.turn(now, |it| check(it, &jobs, &BTreeSet::new())).unwrap();
+            let segments = folder.names().unwrap().into_iter().filter(|it| it.contains('-'));
+            let copies = Vec::from_iter(segments.map(|it| (folder.read(&it).unwrap(), it)));
+            for _ in 0..=dice.below(2) {
+                let draft = Draft { key: None, again: false, leave: false, ..story.draft("quick") };
+                jobs.push((
+                    program.turn(now, |it| it.save(vec![draft.clone()])).unwrap()[0],
+                    draft,
+                ));
+            }
+            copies.iter().for_each(|(bytes, name)| folder.replace(name, bytes).unwrap());
+            if dice.percent(30) {
+                disk = disk.copy();
+            }
+        }
+    }
+    Ok(())
+}
+
 fn check(
     home: &mut Transaction,
     jobs: &[(JobId, Draft)],
