@@ -15,6 +15,7 @@ which is merged like a conflict copy. That works after a reboot and on the other
 
 It costs a link and an unlink for each sync, and no further sync; that was not timed. A tool copies the live segment twice, and a one-way backup
 that never deletes keeps a copy for each of its runs. Two-way rsync leaves an empty file for each. A spare that arrives before its segment has grown can leave a small needless segment.
+A tool that runs during a submission may report that a file has vanished.
 
 **Still open:**
 - Windows makes no spares, and neither does a disk that has no hard links or no room for one. `rsync --inplace` overwrites both names.
