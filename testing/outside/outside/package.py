@@ -30,8 +30,8 @@ def run(client: Client, intent: Intent) -> None:
                 saw(python.wait(job, timeout=client.wait, check=False))
         except sealrun.JobError as error:
             saw(error.job)
-        except (sealrun.NotYetKnown, sealrun.Unreachable):
-            pass  # Neither says anything about the job, which must still end once.
+        except (sealrun.NotYetKnown, sealrun.Unreachable, sealrun.HomeLocked):
+            pass  # None says anything about the job, which must still end once.
     seconds = round(time.monotonic() - began, 2)
     client.record.add(
         "command", args=["python", intent.worker, intent.tag], code=0, hung=False, seconds=seconds
