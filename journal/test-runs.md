@@ -387,3 +387,30 @@ We did not trace each request. The check judges by the worker's time, so it and 
 - Retention under this load. Signatures were checked independently only in the runs with faked days.
 
 The README's known issues lie in these gaps, so the records say nothing against them.
+
+## Records under faults at 80b28cb7
+
+The checker wrote none of the handovers, the roster's log, the zones or the shared homes, but did write `batch`'s note of sent rows. The build was lightly optimised, and the machine
+was busy. Each run was made once, with a new seed, and **none has a violation** of [the promises](../testing/outside/promises.md) that it checks.
+
+| Run | Seeds | Record |
+|---|---|---|
+| The outside check's load | 204111 to 204113 | 39,026 jobs, 43,986 retries, 3,845 fetched results, 3,933 proofs and 9,131 forgeries |
+| Its 99 scenes, with transfers of 256 MiB | 204110 | 2,214 checks and 2,725 starts |
+| A fleet under a host's chores, on 6 nodes and on 3 | 204114, 204115 | 3,637 jobs, 78 faults, 1,393 results fetched with every worker off and a zone dark, and 653 synchronisations of a home |
+
+The last is a script that is not in this repository. Three of its seven workers stay off, and the others, with the coordinator's host, are killed or switched off at random. Nodes in three zones
+are replaced, rebooted, vouched for, restored and given new disks, and the coordinator is moved and rebuilt. Users race for keys, cancel and leave jobs, one is revoked, and two copies of a home
+repeat each other's sheets under `rsync -au`. Two absent workers then return with an empty disk and an old one.
+
+These records do not cover F1 and F3 at their sizes, separate machines, unequal disks, mixed releases, or a relay that forges replies.
+
+### Earlier runs
+
+- **At 96688ae7 a sheet's five rows ran twice** in one of two runs of that script, because [rsync took back their requests](bugs/rsync-takes-back-a-homes-last-second.md).
+  With only the note of sent rows, four more runs lost the requests of ten sheets, and stopped each repeat. At 80b28cb7 no sheet was stopped.
+  The first two runs also raised seven false alarms: the script did not repeat pending cancels, and sent one key to two workers at once from one home. It now does the first, and sends those in turn.
+- **At 0b10bd2a the load's seed 203513 crashed** on an overloaded machine. Commands queued at a home's lock for longer than their 10 s, and the recorder did not expect Python's `HomeLocked`, which it now records.
+  The seed was not run again. Its 15,914 starts include no second one, but the record lacks the final repeats, so it cannot show that every job ended. Three findings that looked like wrong answers
+  came from that too, as the record and the workers' logs show. Seed 203511 and the scenes passed there, and 203512 was stopped to make room for the later commit.
+- At 96688ae7, thirteen scripts of a host's chores held unchanged. In the one with unequal disks, two small disks stayed at 1% while a large one reached 89%, with 12 workers.
