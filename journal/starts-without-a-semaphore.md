@@ -23,3 +23,26 @@ message or a stolen core for crowding, and never allows a quiet worker more than
 
 **Decision.** The semaphore stays until the flood passes five times in a row without it.
 [starts-without-a-semaphore.patch](starts-without-a-semaphore.patch) has the code that was tried. Its throttle has no mutant yet.
+
+## With cheaper jobs, and no throttle
+
+We tried again after [a fault that made jobs dear](bugs/workers-that-start-together-cover-each-other.md) was mended. These are all the runs of
+`sealrun-lab flood --crash-hot --history 30000`, without link-time optimization, on two guests with 32 vCPUs. On the first, `perf` sampled 8 s of each drain. **All five failed.**
+
+| Guest | Semaphore | Folders spread | Longest stall, ms | When, s after the outage | A job's end at p99, s | Withheld, vCPU-seconds |
+|---|---|---|---|---|---|---|
+| 1 | No | Yes | 2,841 | 27 | 49 | 11 |
+| 1 | No | Yes | 4,416 | 24 | 67 | 312 |
+| 1 | Yes | Yes | 1,556 | 3.6 | 128 | 881 |
+| 2 | Yes | No | 1,261 | 3.6 | 82 | 18 |
+| 2 | Yes | No | 1,515 | 3.2 | 81 | 16 |
+
+- **Cheaper jobs are not enough.** Without the semaphore, 211 and 384 threads were runnable. In the first run `mkdir` was only 8% of the machine, and shims 30%.
+- **With the semaphore, the longest stall comes just after the relay's return,** even on a quiet host. All clients reconnect then, so that rush is the
+  first suspect. It was not traced, and the code before that day's changes was not run, so we do not know when it began.
+- **The semaphore is probably dear.** One run of `bench --nodes 3 --jobs 100000` with spread folders and no semaphore had a p99 of 16.9 s and 2.2 ms a job in workers
+  and tasks. The run before it, with neither change, had 26.7 s and 3.2 ms.
+- **Spreading the folders stays out.** Its only flood by itself timed out, on the busy host. In a C loop on a busy machine, 8,000 workspaces took 3.6 to 4.9 s of CPU with it, and
+  3.2 to 5.2 without. It also has ext4 compare all its groups of inodes for each job, which was 1.3% of the samples in the first run above, and would grow with the disk.
+
+The semaphore stays. The patch predates later changes to the shim and to commits, and needs merging by hand.

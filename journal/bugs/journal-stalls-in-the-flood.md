@@ -1,4 +1,4 @@
-# A journal stalls for over a second in the flood (mended on a quiet host, and still open on a busy one)
+# A journal stalls for over a second in the flood (open)
 
 **Found by** the developers. A model that timed the fixes of 0.4.0 found it worse.
 
@@ -101,6 +101,8 @@ The test failed once with the fix, while the host withheld 6% of the CPU. In tha
 came with one mirror unreachable, as after the lab kills a node. Commits then need both other mirrors, over links that lose 1%. Those waits were not traced.
 The same holds for the three passes at 89626f29, in one of which two mirrors were unreachable. Those runs do not show that a host as busy would now pass.
 Ten runs in a row, the 20-minute outage and the form without `--crash-hot` were not run.
+
+Later code [failed twice of twice on a quiet host](../starts-without-a-semaphore.md#with-cheaper-jobs-and-no-throttle), with stalls of 1.3 and 1.5 s just after the relay came back.
 
 **Tests.** `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
 is the flood, and stays among the expected failures. It needs the whole machine, so CI counts it as skipped.

@@ -16,3 +16,16 @@ now get none, which leaves one thread of four among many workers.
 **Wrong guesses.** We had suspected the link that is made for each job. In a profile with four workers it was 2% of the samples, against 14% for making and removing the folders.
 
 **Test.** `workers_fill_their_parent_while_their_run_folders_are_being_made`, in `crates/runner/src/os/siblings.rs`.
+
+## What it gains
+
+`sealrun-lab bench --nodes 3 --jobs 100000`, without link-time optimization, on a quiet guest with 32 vCPUs. The variants were temporary switches, and ran in turn.
+
+| | A result at p99, s | CPU for a job in workers and tasks, ms |
+|---|---|---|
+| Before | 31.5, 38.3, 32.4 | 3.85, 4.95, 3.90 |
+| One cover | 31.4, 30.5, 27.8 | 4.09, 3.92, 3.50 |
+| That, and fewer threads | 27.3, 31.4, 27.2 | 3.13, 3.83, 3.37 |
+
+Together they take about 14% off the median CPU. Each step alone is within the noise. On an earlier guest, whose host was busy, the first two rows passed our
+limit of 80 s for the whole command, and the last gave 26.7 s and 3.20 ms.
