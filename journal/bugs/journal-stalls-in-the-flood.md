@@ -104,5 +104,8 @@ Ten runs in a row, the 20-minute outage and the form without `--crash-hot` were 
 
 Later code [failed twice of twice on a quiet host](../starts-without-a-semaphore.md#with-cheaper-jobs-and-no-throttle), with stalls of 1.3 and 1.5 s just after the relay came back.
 
-**Tests.** `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
+Those stalls have since been [traced](../where-a-late-commit-waits.md), and the semaphore is gone. The test then passed three times of three, with stalls of 649, 928 and
+634 ms. [Starved threads](../starved-threads.md) were mended next, and with two more changes that are not in the product it passed four times of five. This stays open until it has passed five times in a row.
+
+**Test.** `testing/regressions/core/journal-stalls-in-the-flood.py`
 is the flood, and stays among the expected failures. It needs the whole machine, so CI counts it as skipped.

@@ -13,21 +13,20 @@ to it, `outbox/spares/SEGMENT@EXTENT`, and removes the previous one. rsync repla
 with that name can lack those requests. A turn that finds the folder changed compares the spares with their segments. It saves the missing jobs as one more segment,
 which is merged like a conflict copy. That works after a reboot and on the other machine too, and refuses nothing.
 
-It costs a link and an unlink for each sync, and no further sync; that was not timed. A tool copies the live segment twice, and a one-way backup
-that never deletes keeps a copy for each of its runs. Two-way rsync leaves an empty file for each. A spare that arrives before its segment has grown can leave a small needless segment.
-A tool that runs during a submission may report that a file has vanished.
+That still ran a reagent twice on Windows, without hard links, with `--inplace`, after a power cut that lost the link, and once an old segment's
+spare was deleted. The mistake was to use only the spare's bytes, when its name is evidence too. So a spare is now an empty file where no link
+can be made, is renamed and synced before anything is sent, and is emptied in place of being deleted. If a name promises an extent that neither the segment
+nor any spare has, the home takes no new job, until the longer file arrives or `repair` waives it. Questions and cancels go on. A waiver is one more empty
+file, since a tool would bring a deleted spare back.
 
-**Still open:**
-- Windows makes no spares, and neither does a disk that has no hard links or no room for one. `rsync --inplace` overwrites both names.
-- A power cut can lose the newest link, which matters only if it was the segment's first.
-- Spares are kept for the last two segments of the five latest writers. An older segment's shorter copy can still come back, if no synchronisation has finished since.
-
-The simulator's disks have hard links only in the story below.
+Each sync of the outbox now has a rename and a third flush. A tool copies the live segment twice, and two-way rsync leaves an empty file for each of its runs.
+A tool that runs during a submission may report that a file has vanished. If it brings an empty spare before the segment, that machine waits for the next synchronisation.
 
 | Also considered | Outcome |
 |---|---|
 | The segment's length in a note of fixed size, which rsync leaves alone | [Built](../copies-of-a-home-length-note.patch). It stopped every repeat on the writing machine. But rsync does not carry that note to the other machine either, which ran the sheet again. |
 | A time of change that gains a second with each append | Not built. It drifts into the future, and each write first sets it back, so that an older copy looks newer. |
-| The length in the name of an empty file, renamed at each sync | Not built. It should close the rest, but makes every turn list the folder, and would stop a machine whenever the other was writing during a synchronisation. |
+| A small file of its own for each sync | Not built. It would bring the requests back on every disk, but costs two flushes, and only its writer could tell when it may go. |
 
-Tests: `client/rsync-takes-back-a-homes-last-second`, `client/rsync-takes-back-a-reagents-request`, and the story `a_shorter_copy_of_a_segment_takes_back_no_request`.
+Tests: `client/rsync-takes-back-a-homes-last-second`, `client/rsync-takes-back-a-reagents-request`, `client/rsync-takes-back-a-request-that-no-link-keeps`,
+and the stories `a_shorter_copy_of_a_segment_takes_back_no_request` and `a_home_without_hard_links_sends_nothing_while_it_lacks_a_request`.

@@ -31,10 +31,24 @@ from ._errors import (
     Unreachable,
 )
 from ._operations import verify
-from ._types import History, Job, LogChunk, Param, Source, Spec, State, Task, Worker
+from ._types import (
+    Amount,
+    History,
+    Job,
+    Load,
+    LogChunk,
+    Param,
+    Priority,
+    Source,
+    Spec,
+    State,
+    Task,
+    Worker,
+)
 
 __all__ = [
     "AlreadyOpen",
+    "Amount",
     "AsyncClient",
     "Cancelled",
     "Client",
@@ -50,6 +64,7 @@ __all__ = [
     "JobError",
     "KeyHeld",
     "LeftQuota",
+    "Load",
     "LogChunk",
     "Lost",
     "NoSuchJob",
@@ -57,6 +72,7 @@ __all__ = [
     "OtherWorker",
     "Param",
     "PartlySent",
+    "Priority",
     "Refused",
     "ResultWarning",
     "Source",

@@ -3,10 +3,10 @@
 use crate::call::{Call, Feed, Item, failure, lock, plain_failure};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use sealrun_client::{self as rust, Error, Home, Proof, Result};
-use sealrun_protocol::{JobId, job::Params, message::Stream};
+use sealrun_protocol::{JobId, message::Stream, param};
 use serde::Serialize;
 use serde_json::json;
-use std::{io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::block_in_place,
@@ -24,12 +24,14 @@ pub struct Client {
 struct Spec(
     String,
     String,
-    Params,
+    BTreeMap<String, Vec<String>>,
     Option<String>,
     Option<Duration>,
     bool,
     Option<Vec<String>>,
     bool,
+    Option<String>,
+    String,
 );
 
 /// Checks a proof offline, and returns the job as JSON.
@@ -83,7 +85,13 @@ impl Client {
     }
 
     /// Gives the job as it is at its receipt or, with `to_end`, at its end, or when time runs out.
-    fn submit(&self, spec: Spec, to_end: bool, limit: Option<Duration>) -> PyResult<Call> {
+    fn submit(
+        &self,
+        spec: Spec,
+        to_end: bool,
+        out: Option<PathBuf>,
+        limit: Option<Duration>,
+    ) -> PyResult<Call> {
         let spec: rust::Spec = spec.try_into()?;
         self.call_for(limit, |client| async move {
             let (leaves, id) = (spec.leave, client.submit(spec).await?);
@@ -94,9 +102,9 @@ impl Client {
                     (false, false) => return client.accepted(id).await,
                     (false, true) => {}
                 }
-                client.wait_unseen(id).await
+                end(&client, id, &out).await
             };
-            reach(&client, id, goal).await
+            reach_and_save(&client, id, goal, &out).await
         })
     }
 
@@ -137,10 +145,10 @@ impl Client {
     }
 
     /// Gives null if time runs out before the job is found.
-    fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
+    fn wait(&self, job: String, out: Option<PathBuf>, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let Some(id) = find(&client, &job).await? else { return Ok(None) };
-            reach(&client, id, client.wait_unseen(id)).await.map(Some)
+            reach_and_save(&client, id, end(&client, id, &out), &out).await.map(Some)
         })
     }
 
@@ -151,12 +159,32 @@ impl Client {
         })
     }
 
+    /// If time runs out, gives the jobs as they are.
+    fn cancel_many(
+        &self,
+        jobs: Vec<String>,
+        queued: bool,
+        leave: bool,
+        limit: Option<Duration>,
+    ) -> PyResult<Call> {
+        let reach = if queued { rust::Reach::Queued } else { rust::Reach::Running };
+        self.call_for(limit, |client| async move {
+            let ids = client.cancel_many(jobs, reach).await?;
+            within(client.time_left(), client.all_cancelled(&ids, leave)).await?;
+            client.views(&ids).await
+        })
+    }
+
     fn release(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.release(client.resolve(&job).await?).await })
     }
 
     fn delete(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.delete(client.resolve(&job).await?).await })
+    }
+
+    fn delete_many(&self, jobs: Vec<String>) -> PyResult<Call> {
+        self.call(|client| async move { client.delete_many(jobs).await })
     }
 
     /// Python says this itself, since a call may be cancelled after its work here is done.
@@ -202,12 +230,21 @@ impl Client {
         self.call(|client| async move { client.proof(client.resolve(&job).await?).await })
     }
 
-    fn fetch(&self, job: String, dir: PathBuf) -> PyResult<Call> {
+    fn fetch(&self, job: String, dir: PathBuf, only: Option<Vec<String>>) -> PyResult<Call> {
+        let parse = |text: String| {
+            text.parse().map_err(|why| PyValueError::new_err(format!("{text:?}: {why}")))
+        };
+        let only =
+            only.map(|all| all.into_iter().map(parse).collect::<PyResult<_>>()).transpose()?;
         self.call(|client| async move {
-            let saved = client.fetch(client.resolve_afresh(&job).await?, &dir, |_| {}).await?;
+            let id = client.resolve_afresh(&job).await?;
+            let saved = match only {
+                Some(only) => client.fetch_only(id, &dir, only, drop).await?,
+                None => client.fetch(id, &dir, drop).await?,
+            };
             let renamed = saved.renamed.into_iter().map(|it| (it.path, it.saved_as));
             Ok((
-                Vec::from_iter(saved.files.into_iter().map(|file| file.path)),
+                Vec::from_iter(saved.files.into_iter().map(|file| file.path.to_vec())),
                 Vec::from_iter(renamed),
             ))
         })
@@ -317,12 +354,25 @@ impl TryFrom<Spec> for rust::Spec {
     type Error = PyErr;
 
     fn try_from(
-        Spec(worker, task, params, key, ttl, again, readers, leave): Spec,
+        Spec(worker, task, params, key, ttl, again, readers, leave, replace, priority): Spec,
     ) -> PyResult<Self> {
         let readers = readers
             .map(|names| names.into_iter().map(rust::Reader::try_from).collect::<Result<_, _>>());
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;
-        Ok(Self { worker, task, params, key, readers, ttl, again, leave, ..Self::default() })
+        let replace = replace.map(Into::into);
+        Ok(Self {
+            worker,
+            task,
+            params: params.iter().flat_map(|(name, all)| param::list(name, all.clone())).collect(),
+            key,
+            readers,
+            priority: priority.parse().map_err(PyValueError::new_err)?,
+            ttl,
+            again,
+            replace,
+            leave,
+            ..Self::default()
+        })
     }
 }
 
@@ -351,6 +401,27 @@ async fn reach(
         }
     };
     job.map_err(|error| if matches!(error, Error::Locked(_)) { Error::NotOver(id) } else { error })
+}
+
+/// A result that is to be saved is described from its files.
+async fn end(client: &rust::Client, id: JobId, out: &Option<PathBuf>) -> Result<rust::Job> {
+    if out.is_some() { client.outcome(id).await } else { client.wait_unseen(id).await }
+}
+
+/// The time limit does not cover the saving, so a job that is over always comes with its files.
+async fn reach_and_save(
+    client: &rust::Client,
+    id: JobId,
+    goal: impl Future<Output = Result<rust::Job>>,
+    out: &Option<PathBuf>,
+) -> Result<rust::Job> {
+    let _head_start = out.as_ref().map(|dir| client.head_start(id, dir));
+    let mut job = reach(client, id, goal).await?;
+    if let Some(dir) = out.as_ref().filter(|_| job.has_something_to_save()) {
+        job.show_saved(&client.fetch_unseen(id, dir, drop).await?);
+        job.expires_at = None;
+    }
+    Ok(job)
 }
 
 /// `None` if time runs out, here or in a wait for a locked home.

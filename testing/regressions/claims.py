@@ -58,6 +58,6 @@ class Member:
         """Asks the coordinator on that worker to hold and spend the key, and returns its answer."""
         # The roster keeps past appointments too, which get "not now".
         appointments = [number for number, fact in self.facts.items() if fact[0] == APPOINTMENT]
-        question = [0, [turn, 1000, False, [], None, [key], [key]]]
+        question = [0, [turn, 1000, False, [], None, [key], [key], None, [], []]]
         answers = [ask(self.rig, identity, host, it, question) for it in appointments]
         return next((it for it in answers if it[0] != NOT_NOW), answers[0])

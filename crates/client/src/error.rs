@@ -48,8 +48,16 @@ pub enum Error {
     PartlySent { sent: Vec<JobId>, cause: Box<Error> },
     #[error("{0:?} names no file; write another job's file as sealrun://WORKER/KEY/PATH")]
     BadFileUrl(String),
+    #[error("nothing was sent to replace a job: {0}")]
+    BadReplace(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]
     BadSource { name: String, why: String },
+    #[error("the parameter {0} is given twice. Nothing was sent; give it once")]
+    GivenTwice(String),
+    #[error(
+        "a job takes at most 10,000 files for a parameter, or from other jobs, with 1 MiB of paths; give folders, or join them in two steps"
+    )]
+    TooManyFiles,
     #[error(
         "it was not sent, since it cannot take files from {0}: no job has that key so far. Submit \
          that job first, or give its whole ID if it has no key, or one with a '/'"
@@ -145,6 +153,12 @@ pub enum Error {
     )]
     Damaged { path: PathBuf, offset: u64 },
     #[error(
+        "the outbox {0:?} lacks records that it has had, so a new job could repeat one of theirs. \
+         Synchronise this home again. If that does not help, a shorter copy has replaced the file: \
+         ask the workers which of your jobs they have, and then run `sealrun repair`"
+    )]
+    Shortened(PathBuf),
+    #[error(
         "the time ran out while another process had {0:?} locked. It may be suspended, as by Ctrl-Z: \
          let it go on or end it, and try again"
     )]
@@ -190,6 +204,9 @@ impl Error {
             | Self::BadSource { .. }
             | Self::NoSourceKey(_)
             | Self::SourceCycle => "bad_source",
+            Self::GivenTwice(_) => "usage",
+            Self::TooManyFiles => "too_large",
+            Self::BadReplace(_) => "bad_replace",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",
             Self::KeyHeld { .. } => "key_held",
@@ -208,7 +225,7 @@ impl Error {
             Self::Lost(_) => "lost",
             Self::NotOurs(_) => "not_ours",
             Self::Contradiction(_) => "contradiction",
-            Self::Damaged { .. } => "damaged_outbox",
+            Self::Damaged { .. } | Self::Shortened(_) => "damaged_outbox",
             Self::Locked(_) | Self::Unsaved(_) => "home_locked",
             Self::NoLocks { .. } => "no_locks",
             Self::BadProof(_) => "bad_proof",
@@ -224,7 +241,14 @@ impl Error {
 
     /// Whether a key was stopped on its way to a second worker.
     pub fn is_for_other_worker(&self) -> bool {
-        matches!(self, Self::Plan(PlanError::Elsewhere { .. } | PlanError::TwoWorkers(_)))
+        matches!(
+            self,
+            Self::Plan(
+                PlanError::Elsewhere { .. }
+                    | PlanError::MayBeReplaced { .. }
+                    | PlanError::TwoWorkers(_)
+            )
+        )
     }
 
     pub(crate) fn without_index(self) -> Self {
@@ -282,6 +306,7 @@ fn files_code(error: &sealrun_archive::Error) -> &'static str {
         Version(_) | Malformed(_) | Mismatch(_) => "bad_archive",
         Nowhere => "result_unavailable",
         Exists(_) => "file_exists",
+        Missing(_) => "no_such_file",
         Busy(_) => "folder_busy",
         Differs(_) => "files_differ",
         Changed(_) => "input_changed",

@@ -1,6 +1,6 @@
 //! The journal's own entries. Each is complete, so only the last one in a log matters.
 
-use crate::Gap;
+use crate::{Gap, pins::Pins};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, Hash, PublicKeys,
@@ -46,6 +46,9 @@ pub(crate) struct Manifest {
     /// That set's [`Set::gap`], on which the worker has acted.
     #[n(16)]
     pub unvouched: Option<SetId>,
+    /// Set for good once the log is on the mirrors of its hosts.
+    #[n(17)]
+    pub pins: Option<Pins>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 

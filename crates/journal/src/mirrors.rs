@@ -42,6 +42,8 @@ pub(crate) struct Mirrors {
     pub filled_after: u64,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
+    /// Those of the worker's hosts have taken the place of the lab's own.
+    pub has_hosts: bool,
     own: Vec<Address>,
 }
 
@@ -66,6 +68,7 @@ impl Mirrors {
             filled: Vec::new(),
             filled_after: 0,
             own_may_be_old: false,
+            has_hosts: false,
             own: Vec::new(),
         };
         mirrors.set_own(own);
@@ -91,6 +94,12 @@ impl Mirrors {
     /// Those of them that are not dead.
     pub fn own(&self) -> impl Iterator<Item = Address> {
         self.own.iter().copied().filter(|address| !self.dead.contains(address))
+    }
+
+    /// Whether these are the mirrors of all the worker's hosts, and no others.
+    pub fn are_hosts(&self, set: &[Member]) -> bool {
+        let is_own = |it: &Member| it.node.is_none() && self.own.contains(&it.address);
+        self.has_hosts && set.len() == self.own.len() && set.iter().all(is_own)
     }
 
     pub fn own_member(&self, address: Address) -> Option<Member> {

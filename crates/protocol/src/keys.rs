@@ -68,6 +68,7 @@ pub enum Label {
     Left,
     Roster,
     Edit,
+    Gap,
     Entry,
     Appointment,
     Succession,
@@ -110,6 +111,10 @@ impl Identity {
     pub fn from_text(text: &str) -> Result<Self, TextError> {
         let seed = ids::from_text(SECRET_PREFIX, text).ok_or(TextError("key file"))?;
         Ok(Self::from_seed(Secret(seed)))
+    }
+
+    pub fn seed(&self) -> Secret {
+        Secret(*self.seed)
     }
 
     /// A key file's contents.
@@ -231,6 +236,7 @@ impl Label {
             Self::Left => "sealrun/1/left",
             Self::Roster => "sealrun/1/roster",
             Self::Edit => "sealrun/1/fleet/edit",
+            Self::Gap => "sealrun/1/fleet/gap",
             Self::Entry => "sealrun/1/fleet/entry",
             Self::Appointment => "sealrun/1/appointment",
             Self::Claims => "sealrun/1/claims",

@@ -89,6 +89,8 @@ fn make() -> Value {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        priority: None,
+        replaces: None,
         readers: None,
         files: None,
         sources: None,

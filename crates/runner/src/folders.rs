@@ -4,6 +4,7 @@
 //! work/N/SHORT/      a running job's workspace: out/, in/, home/ and tmp/. Tasks see only work/N
 //! work/N.job         the slot's shim holds a lock on this file
 //! work/N.tripwire    that shim's counter, which a restore puts back
+//! spent/N/SHORT/     empty workspaces that wait to be removed
 //! inputs/JOB/        inputs that wait for a slot
 //! inputs/JOB.list    what they held when the job started
 //! jobs/JOB/          stdout, stderr and, once the job is over, out/
@@ -35,6 +36,7 @@ use crate::slot::JobFiles;
 use crate::{Finished, Output, Remarks, os};
 
 pub const SLOTS: &str = "work";
+const SPENT: &str = "spent";
 const MAX_NOTED: usize = 4;
 pub const HANDOVERS: &str = "handovers";
 pub const NAMES: &str = "names";
@@ -118,6 +120,17 @@ impl Folders {
 
     pub fn workspace(&self, slot: u16, job: JobId) -> PathBuf {
         self.root.join(format!("{SLOTS}/{slot}/{}", short_name(job)))
+    }
+
+    pub fn spent(&self, slot: u16) -> PathBuf {
+        self.root.join(format!("{SPENT}/{slot}"))
+    }
+
+    /// Of all slots.
+    pub fn spent_workspaces(&self) -> Vec<PathBuf> {
+        let paths_in =
+            |dir: PathBuf| names_in(&dir).into_iter().flatten().map(move |name| dir.join(name));
+        paths_in(self.root.join(SPENT)).flat_map(paths_in).collect()
     }
 
     pub fn lock(&self, slot: u16) -> PathBuf {
@@ -252,7 +265,8 @@ impl Folders {
         fs::write(self.lock(slot), "")
     }
 
-    fn set_aside(&self, path: &Path) -> io::Result<Option<PathBuf>> {
+    /// Moves it to `left/` unless it is an empty workspace, and returns where it went.
+    pub fn set_aside(&self, path: &Path) -> io::Result<Option<PathBuf>> {
         let Some(found) = if_present(fs::symlink_metadata(path))? else { return Ok(None) };
         if found.is_dir() {
             os::unlock(path);
@@ -315,6 +329,19 @@ pub fn make_workspace(path: &Path) -> io::Result<()> {
 pub fn explain_if_gone(error: io::Error) -> io::Error {
     let why = "the worker's run folder was deleted or moved, so the worker needs a restart";
     if error.kind() == ErrorKind::NotFound { io::Error::new(error.kind(), why) } else { error }
+}
+
+/// Whether a workspace is seen to hold nothing but what its shim made.
+pub fn is_empty(workspace: &Path) -> bool {
+    let is_bare = |entry: fs::DirEntry| match (entry.file_name().to_str(), entry.file_type()) {
+        (Some(STAMP), Ok(kind)) => kind.is_symlink(),
+        (Some(OUT | HOME | TMP), Ok(kind)) => {
+            kind.is_dir() && fs::read_dir(entry.path()).is_ok_and(|mut it| it.next().is_none())
+        }
+        _ => false,
+    };
+    fs::symlink_metadata(workspace).is_ok_and(|meta| meta.is_dir())
+        && fs::read_dir(workspace).is_ok_and(|mut all| all.all(|it| it.is_ok_and(is_bare)))
 }
 
 /// Removes those folders of a workspace that are empty, and returns whether that was all of it.

@@ -40,11 +40,11 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, results_in, shims_in};
-pub use os::{Siblings, most_slots, remove_tree};
+pub use os::{Siblings, machine_size, most_slots, remove_tree};
 pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
-pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};
+pub use task::{Launch, ParamError, PauseScope, Resources, Task, Tasks, ValueError};
 
 /// The decisions of a runner and its shims, with no I/O of their own.
 pub mod machine {
@@ -88,7 +88,7 @@ pub struct Finished {
     pub job: JobId,
     #[n(1)]
     pub end: End,
-    /// With its wait for a turn, so that a crowded machine commits few starts ahead.
+    /// With some of its wait for a core, so that a crowded machine commits few starts ahead.
     #[n(2)]
     pub ran_for: Duration,
     #[n(3)]

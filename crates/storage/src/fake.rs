@@ -34,6 +34,7 @@ struct State {
     sync_failed: bool,
     operations_left: Option<u64>,
     capacity: Option<u64>,
+    shown_free: Option<u64>,
     /// The sectors of each visible file that take no room.
     holes: BTreeMap<String, BTreeSet<usize>>,
     tree: folder::Tree,
@@ -131,6 +132,11 @@ impl FakeDisk {
     /// Writes that would take the files past this many bytes fail part-way. `None` lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state().capacity = bytes;
+    }
+
+    /// It keeps its size, and shows at most this much free, as if others' files took the rest.
+    pub fn crowd(&self, free: Option<u64>) {
+        self.state().shown_free = free;
     }
 
     /// Calls off the faults that have been arranged. A sync that has failed stays failed.
@@ -274,7 +280,8 @@ impl Disk for FakeDisk {
 
     fn capacity(&self) -> io::Result<crate::Capacity> {
         let state = self.state();
-        Ok(crate::Capacity { size: state.free() + state.used(), free: state.free() })
+        let free = state.free().min(state.shown_free.unwrap_or(u64::MAX));
+        Ok(crate::Capacity { size: state.free() + state.used(), free })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

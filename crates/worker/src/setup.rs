@@ -18,6 +18,7 @@ pub const IDENTITY: &str = "identity";
 /// The first owner. Once the worker has run, its journal knows better.
 pub const OWNER: &str = "owner";
 pub const JOURNAL: &str = "journal";
+pub const POOLS: &str = "pools";
 
 /// As many as Linux follows.
 const MAX_LINKS: u32 = 40;
@@ -86,7 +87,7 @@ pub fn check_alone(dir: &Path) -> Result<Config> {
 
 /// Links that find a new token in `worker.toml` by themselves.
 pub fn link(dir: &Path, config: &Config) -> LinkConfig {
-    let dir = dir.to_owned();
+    let dir = config.token_from.as_deref().unwrap_or(dir).to_owned();
     LinkConfig {
         reload: Reload::new(move || Some(check_alone(&dir).ok()?.link())),
         ..config.link()
@@ -102,11 +103,19 @@ pub fn has_run(dir: &Path) -> bool {
     dir.join(JOURNAL).exists()
 }
 
-/// Lets a fenced copy run again. It will take over from any other.
+/// Lets a fenced copy run again, with the pools that it hosts. It will take over from any other.
 pub fn release(dir: &Path) -> Result<()> {
     identity(dir)?;
     let _lock = lock(dir)?;
     sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?;
+    if dir.join(POOLS).exists() {
+        for pool in std::fs::read_dir(dir.join(POOLS))? {
+            let pool = pool?.path();
+            if has_run(&pool) {
+                release(&pool)?;
+            }
+        }
+    }
     Ok(())
 }
 

@@ -57,6 +57,8 @@ fn segment() -> Vec<u8> {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        priority: None,
+        replaces: None,
         readers: None,
         files: None,
         sources: None,

@@ -36,10 +36,12 @@ impl Offline {
         let (keys, time_ms) = (worker().public().clone(), Now::system().wall_ms);
         let (epoch, mirrors, wants_keys) = Default::default();
         let card = Card {
+            load: None,
             epoch,
             time_ms,
             grant: Some(GrantId([1; 16])),
             mirrors,
+            takes_replacements: None,
             wants_keys,
             waiting: None,
             fleet: None,
@@ -153,7 +155,10 @@ async fn submissions_side_by_side_share_a_signature_but_no_error() {
 
     let mixed = join_all([100, 7, 101, 101, 102].map(submit)).await;
     let stopped = |it: &_| matches!(it, Err(Error::Plan(PlanError::AlreadyOpen(_))));
-    assert_eq!(Vec::from_iter(mixed.iter().map(stopped)), [false, true, false, true, false]);
+    let mut stops = Vec::from_iter(mixed.iter().map(stopped));
+    // Either of the twins may come first.
+    stops[2..4].sort_unstable();
+    assert_eq!(stops, [false, true, false, true, false]);
     assert_eq!(home.open().await.resume().await.unwrap().len(), 103);
 }
 

@@ -5,8 +5,8 @@
 
 use super::{Core, Entry, Fact, MAX_HELD_BYTES, Record};
 use sealrun_protocol::{
-    Hash, JobId,
-    job::{Blob, Reason, Verdict},
+    BlobId, Hash, JobId,
+    job::{Payload, Verdict},
 };
 
 /// How the user was given a job's whole result.
@@ -18,13 +18,15 @@ pub enum Handed {
     Saved,
 }
 
+/// Where a home keeps one request's sealed inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SpoolId(pub BlobId);
+
 /// What a request's sealed inputs are still good for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InputUse {
     /// The worker may yet accept the request.
     Needed,
-    /// It expired, and a repeated command goes on from what was uploaded.
-    Spare,
     Done,
 }
 
@@ -34,7 +36,7 @@ impl Core {
         let entry = self.book.job(job).filter(|entry| entry.is_awaited() && !entry.saved)?;
         let fact = match how {
             Handed::Saved => Fact::Saved,
-            Handed::Shown if entry.blob().is_none() && !entry.shown => Fact::Shown,
+            Handed::Shown if entry.large_result().is_none() && !entry.shown => Fact::Shown,
             Handed::Shown => return None,
         };
         Some(Record::Job(job, fact))
@@ -50,26 +52,30 @@ impl Entry {
 
     /// Whether the worker has yet to hear that the result was collected.
     pub fn is_unreported(&self) -> bool {
-        let is_collected = self.saved || (self.shown && self.blob().is_none());
+        let is_collected = self.saved || (self.shown && self.large_result().is_none());
         let is_kept = !self.deleted && self.dropped.is_none();
         is_collected && !self.reported && is_kept && self.is_awaited()
     }
 
     /// The large inputs of a request that was made here.
-    pub fn inputs(&self) -> Option<(&Blob, InputUse)> {
-        let blob = self.request.as_ref()?.0.inputs.as_ref()?.blob()?;
-        let fate = match self.verdict() {
-            Some(Verdict::Refused(Reason::Expired, _)) => InputUse::Spare,
-            _ if self.is_open() && self.receipt.is_none() => InputUse::Needed,
-            _ => InputUse::Done,
-        };
-        Some((blob, fate))
+    pub fn inputs(&self) -> Option<(&Payload, InputUse)> {
+        let inputs = self.request.as_ref()?.0.inputs.as_ref().filter(|it| !it.is_inline())?;
+        let is_needed = self.is_open() && self.receipt.is_none();
+        Some((inputs, if is_needed { InputUse::Needed } else { InputUse::Done }))
+    }
+
+    /// Several requests may have the same tree, so its spool goes by the nonce.
+    pub fn spool(&self) -> Option<SpoolId> {
+        Some(SpoolId(match self.inputs()?.0 {
+            Payload::Blob(blob) => blob.id,
+            _ => BlobId(self.request.as_ref()?.0.nonce),
+        }))
     }
 
     /// Whether it has an outcome whose collection matters: a keyed one is kept until then, and the
     /// user is warned before a large one expires.
     fn is_awaited(&self) -> bool {
         let has_ended = matches!(self.verdict(), Some(Verdict::Ended(_)));
-        has_ended && (self.key.is_some() || self.blob().is_some())
+        has_ended && (self.key.is_some() || self.large_result().is_some())
     }
 }

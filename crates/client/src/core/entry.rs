@@ -1,6 +1,6 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Abridged, Fact, Held, NotLeft, Stored, left::Standing};
+use super::{Abridged, Fact, Held, NotLeft, Stored, cancels::Cancels, left::Standing};
 use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
@@ -24,6 +24,8 @@ pub struct Entry {
     pub dropped: Option<Box<Said>>,
     /// A validly signed statement that cannot be true together with the others.
     pub contradiction: Option<Box<Held>>,
+    pub(super) cancels: Cancels,
+    /// Whether any of those still stands.
     pub cancel: bool,
     pub running: bool,
     pub shown: bool,
@@ -41,6 +43,8 @@ pub struct Entry {
     pub(super) seen: bool,
     /// See [`Fact::Unsaved`].
     pub unsaved: bool,
+    /// See [`Fact::Again`].
+    pub again: bool,
     /// What this process knows of those two. It is not saved.
     pub(super) leaving: Standing,
     /// See [`Fact::Repeats`].
@@ -52,6 +56,7 @@ pub struct Entry {
     /// Whether this process has added what its history knows. It is not saved.
     pub recalled: bool,
     pub hint: Option<Hint>,
+    pub announced: Option<Box<super::Announced>>,
     /// The worker's own words on what holds the job up. They last until the next hint.
     pub waiting: Option<Delay>,
     pub(super) intent: Option<Hash>,
@@ -118,10 +123,15 @@ impl Entry {
         }
     }
 
-    /// The large result, if that is what the job left.
-    pub fn blob(&self) -> Option<&Blob> {
+    /// Whether it is a request from here that the worker has yet to answer.
+    pub(crate) fn may_be_alias(&self) -> bool {
+        self.made_ms.is_some() && self.is_open() && self.receipt.is_none()
+    }
+
+    /// The result, unless it is inline.
+    pub fn large_result(&self) -> Option<&Payload> {
         match self.verdict() {
-            Some(Verdict::Ended(outcome)) => outcome.output.as_ref()?.blob(),
+            Some(Verdict::Ended(outcome)) => outcome.output.as_ref().filter(|it| !it.is_inline()),
             _ => None,
         }
     }
@@ -175,7 +185,7 @@ impl Entry {
 
     /// Whether its task needed a key, by its outcome or else by its request. The worker's tasks may
     /// have changed since.
-    pub(super) fn needed_key(&self) -> bool {
+    pub(crate) fn needed_key(&self) -> bool {
         let key_status = self.request.as_ref().and_then(|(request, _)| request.key_status);
         self.key_scope().map_or(key_status == Some(KeyStatus::Needed), |it| it == KeyScope::Worker)
     }
@@ -218,6 +228,7 @@ impl Entry {
             fit != Fit::Receipt || !matches!(hint, Hint::Queued(_) | Hint::Suspended)
         });
         self.waiting.take_if(|_| self.hint.is_none());
+        self.announced.take_if(|_| self.last_word.is_some());
     }
 
     pub(super) fn note_stored(&mut self, stored: &Arc<Stored>) {
@@ -239,8 +250,8 @@ impl Entry {
                 [found].into_iter().chain(signed.map(Fact::Body)).collect()
             }
         };
+        facts.extend(self.cancels.facts());
         let flags = [
-            (self.cancel, Fact::Cancel),
             (self.running, Fact::Running),
             (self.shown, Fact::Shown),
             (self.saved, Fact::Saved),
@@ -248,9 +259,9 @@ impl Entry {
             (self.deleted, Fact::Deleted),
             (self.replaced, Fact::Replaced),
             (self.left, Fact::Left),
-            (self.cancel_left, Fact::CancelLeft),
             (self.seen, Fact::Seen),
             (self.unsaved, Fact::Unsaved),
+            (self.again, Fact::Again),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.items.iter().copied().map(Fact::Item));

@@ -61,9 +61,13 @@ impl Core {
                     }
                 }
             }
+            WorkerMessage::Early(job, early) => self.handle_early(worker, job, *early),
             WorkerMessage::Rotated(..) => {}
+            WorkerMessage::Members(keys) => self.handle_members(worker, keys, now),
+            WorkerMessage::Lacking(job, blobs) => _ = self.handle_lacking(worker, job, &blobs, now),
             WorkerMessage::Loan(ticket, loan) => _ = self.handle_loan(worker, ticket, *loan),
             WorkerMessage::Missing(job) => self.handle_missing(worker, job),
+            WorkerMessage::CancelSet(part) => self.handle_cancel_set(worker, part),
             WorkerMessage::Progress(job, progress, preview) => {
                 self.handle_progress(worker, job, progress, preview)
             }
@@ -188,8 +192,8 @@ impl Core {
             return;
         }
         peer.card = Some((now.tick, newest.max(number)));
-        // It is true only for the moment, so it is not saved.
-        peer.waiting = card.waiting.take();
+        // They are true only for the moment, so they are not saved.
+        (peer.waiting, peer.load) = (card.waiting.take(), card.load.take());
         if card.wants_keys && !std::mem::replace(&mut peer.introduced, true) {
             peer.extras.push(ClientMessage::Introduce(self.identity.public().clone()));
         }
@@ -279,7 +283,7 @@ impl Core {
     }
 
     /// A worker is believed about its own jobs only.
-    fn entry(&mut self, worker: Address, job: JobId) -> Option<&mut Entry> {
+    pub(super) fn entry(&mut self, worker: Address, job: JobId) -> Option<&mut Entry> {
         self.book.job_mut(job).filter(|entry| entry.worker == worker)
     }
 
@@ -313,6 +317,8 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::Delete(job), WorkerMessage::Deleted(of) | WorkerMessage::Missing(of)) => {
             job == of
         }
+        (ClientMessage::CancelSet(part), WorkerMessage::CancelSet(id)) => part.id == *id,
+        (ClientMessage::Move(question), WorkerMessage::Move(of, _)) => question == of,
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
         (ClientMessage::Coordinator(call), WorkerMessage::Coordinator(of, _)) => call.number == *of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
@@ -336,6 +342,9 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         ) => job == missing,
         (ClientMessage::Submit(request), WorkerMessage::Invalid(job, _)) => {
             Request::id(request) == *job
+        }
+        (ClientMessage::EarlyFrom(job, first), WorkerMessage::Early(of, early)) => {
+            job == of && early.first <= *first
         }
         (ClientMessage::Log(job, stream, offset), WorkerMessage::Log(of, from, at, _)) => {
             (job, stream, offset) == (of, from, at)

@@ -2,7 +2,9 @@
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Hash, JobId, PublicKeys, codec,
+    Address, Hash, JobId, PublicKeys,
+    cancel_set::Reach,
+    codec,
     job::Request,
     job_key::{Case, form, stem},
     message::{Card, TaskInfo},
@@ -106,6 +108,9 @@ pub enum Fact {
     /// A call was about to save its result, so a mere look at its end does not make it seen.
     #[n(45)]
     Unsaved,
+    /// Its user has said that it is meant even if another worker has its key.
+    #[n(47)]
+    Again,
     /// This home has made the left item with this ID, for this job and perhaps others.
     #[n(46)]
     Item(#[n(0)] Hash),
@@ -115,6 +120,12 @@ pub enum Fact {
     /// What is left of that outcome's [`Fact::Statement`] later.
     #[n(61)]
     Abridged(#[n(0)] Box<super::Abridged>),
+    /// A cancel that counts only together with the others of its kind for that worker.
+    #[n(70)]
+    CancelInSet(#[n(0)] Reach),
+    /// Like [`Fact::CancelLeft`], for one that spares a job that has started.
+    #[n(71)]
+    QueuedCancelLeft,
 }
 
 impl Record {
@@ -123,7 +134,9 @@ impl Record {
     pub fn is_vital(&self) -> bool {
         matches!(
             self,
-            Self::Name(..) | Self::Job(_, Fact::Request { .. } | Fact::Cancel | Fact::Shown)
+            Self::Name(..)
+                | Self::Job(_, Fact::Request { .. } | Fact::Cancel | Fact::Shown)
+                | Self::Job(_, Fact::CancelInSet(_))
         )
     }
 

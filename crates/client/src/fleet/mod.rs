@@ -178,7 +178,9 @@ impl Fleet {
         let host = self.roster().appointment().and_then(|(_, it)| self.replica.user_of(it.host));
         let first = self.roster().coordinator().filter(|it| it.is_live() && it.address().is_none());
         let all = self.roster().present(Kind::Worker).chain(first.zip(host));
-        all.map(|(worker, address)| (&*worker.name, address))
+        let hidden = Vec::from_iter(self.roster().shared_coordinators().map(|it| it.0.address()));
+        all.filter(move |it| !hidden.contains(&Some(it.1)))
+            .map(|(worker, address)| (&*worker.name, address))
     }
 
     /// The address of a worker whose use of its ticket waits for the coordinator.
@@ -310,9 +312,11 @@ impl Fleet {
         let has_moved = |fleet: &Self| {
             fleet.replica.own_entry().and_then(|it| it.address()) == Some(next.address())
         };
-        if self.replica.own_entry().and_then(|it| it.open_key()) == Some(self.home.address()) {
+        let open_key = self.replica.own_entry().and_then(|it| it.open_key());
+        if open_key == Some(self.home.address()) || has_moved(self) {
             self.replica.hand_over(Succession::new(&self.home.identity(), &next), Now::system());
-            self.settle(PATIENCE).await.map_err(FleetError::Unwritten)?;
+            let link = writers_link(self.home.relays(), self.home.identity());
+            settle(&link, &mut self.replica, PATIENCE).await.map_err(FleetError::Unwritten)?;
             self.check_ordered()?;
         }
         if !has_moved(self) {

@@ -3,7 +3,7 @@
 //! A segment keeps its name and all its jobs. So it does not matter which version a tool keeps, or in
 //! what order it copies files. For the same reason a day is an empty file.
 
-use super::{HEADER_BYTES, Locked, Outbox, Segment, index, segment, spares};
+use super::{HEADER_BYTES, Locked, Outbox, Segment, Spares, index, segment};
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::JobId;
 
@@ -31,6 +31,10 @@ impl Locked<'_> {
         shorten: impl Fn(&Record) -> Option<Record>,
     ) -> Result<()> {
         assert!(self.is_held, "only the lock's holder writes");
+        // A waiver would hide that.
+        if self.outbox.shortened.is_some() {
+            return Ok(());
+        }
         let (names, parked) = (self.history()?.segments_with(jobs), self.parked()?);
         let Outbox { dir, survey, history, segment: own, name: own_name, .. } = &mut *self.outbox;
         *history = None;
@@ -49,7 +53,7 @@ impl Locked<'_> {
             // Not every file system on Windows can replace a file that is open.
             drop(old);
             if is_shorter && !scan.is_torn {
-                spares::discard(&**dir, &name);
+                Spares::list(&**dir)?.waive_segment(&name)?;
                 Segment::create_from(&**dir, &name, body)?;
                 survey.note_final(&name, segment::Extent::of(&**dir, &name)?);
                 index::sweep(&**dir, |segment, _| segment == name.to_string());

@@ -38,6 +38,7 @@ use name::{Name, Writer};
 use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::folder::{Access, Folder, RealFolder};
 use segment::{Extent, HEADER_BYTES, Header, Segment};
+use spares::Spares;
 use std::{
     collections::{BTreeSet, HashSet},
     path::Path,
@@ -65,6 +66,8 @@ pub struct Outbox {
     orphans: Vec<Record>,
     /// The folder's stamp when the [`spares`] were last compared with their segments.
     restored_at: Option<SystemTime>,
+    /// A segment that then lacked records which no spare had either.
+    shortened: Option<Name>,
     contention: Arc<Contention>,
 }
 
@@ -114,6 +117,7 @@ impl Outbox {
             has_gap: false,
             orphans: Vec::new(),
             restored_at: None,
+            shortened: None,
             contention,
         })
     }
@@ -372,7 +376,7 @@ impl<'a> Locked<'a> {
         self.outbox.note_settled(earlier, synced);
         segment.set_header(Header { synced, closed: true })?;
         segment.sync()?;
-        self.outbox.renew_spare(earlier, synced);
+        self.outbox.renew_spare(earlier, synced).at(&segment.path)?;
         self.outbox.clear_settled();
         segment.set_header(Header { synced, closed: false })
     }

@@ -1,13 +1,14 @@
 //! Makes a damaged outbox usable again.
 
 use super::{
-    HEADER_BYTES, Header, Name, Segment, Writer, index, locks::Locks, manifest, newest, spares,
+    HEADER_BYTES, Header, Name, Segment, Spares, Writer, index, locks::Locks, manifest, newest,
 };
 use crate::{Error, Result, error::At};
 use sealrun_protocol::Hash;
 use sealrun_storage::folder::Folder;
 
-/// Replaces each damaged segment by its readable records, and keeps the original beside it.
+/// Replaces each damaged segment by its readable records, and keeps the original beside it. Gives up
+/// on what a shorter copy has taken back.
 pub fn repair(dir: &dyn Folder) -> Result<u64> {
     let (names, mut all_lost) = (Name::all(dir)?, 0);
     let active = if names.is_empty() { None } else { newest(dir, Writer::of(dir)?)? };
@@ -38,10 +39,11 @@ pub fn repair(dir: &dyn Folder) -> Result<u64> {
             let suffix = format!(".repaired-{:.16}", Hash::of(&bytes));
             Segment::create(dir, &Name { suffix, ..name.clone() }, &records)?;
         }
-        spares::discard(dir, &name);
+        Spares::list(dir)?.unlink(&name)?;
         dir.remove(&file).at(path)?;
         index::sweep(dir, |segment, _| segment == file);
     }
+    all_lost += Spares::list(dir)?.waive_missing()?;
     for writer in manifest::writers(&dir.names().at(dir.path())?) {
         if all_lost > 0 || matches!(manifest::parked(dir, writer), Err(Error::Damaged { .. })) {
             manifest::remove(dir, writer)?;

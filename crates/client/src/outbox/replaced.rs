@@ -1,7 +1,7 @@
 //! A tool that synchronises or restores a home puts other files in place of those that a process has
 //! open. What the process then wrote to its own would be seen by nobody, and so stop no second run.
 
-use super::{HEADER_BYTES, Locked, Name, Outbox, Writer, begin};
+use super::{HEADER_BYTES, Locked, Name, Outbox, Spares, Writer, begin, spares::unless_arriving};
 use crate::{Error, Result, core::Record};
 use sealrun_protocol::{Hash, codec};
 use sealrun_storage::folder::unless_missing;
@@ -24,11 +24,12 @@ impl Locked<'_> {
         if !self.outbox.is_replaced() {
             return Ok(false);
         }
-        let Outbox { segment, dir, contention, .. } = &*self.outbox;
+        let Outbox { segment, dir, name, contention, .. } = &*self.outbox;
         let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
         if Name::all(&**dir)?.is_empty() {
             return Err(Error::NoHome(dir.path().into()));
         }
+        unless_arriving(Spares::list(&**dir)?.restore_from(segment, name))?;
         // The folder itself may be another.
         let writer = Writer::of(&**dir)?;
         self.outbox.move_to(begin(&**dir, writer, contention)?, writer)?;

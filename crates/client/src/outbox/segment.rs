@@ -43,7 +43,7 @@ pub struct Header {
 }
 
 /// Tells a file from what it was earlier, and from another that a tool has put in its place.
-#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Extent {
     #[n(0)]
     pub size: u64,
@@ -205,6 +205,11 @@ impl Extent {
     pub fn of(dir: &dyn Folder, name: &Name) -> Result<Self> {
         let name = name.to_string();
         dir.open(&name).and_then(|file| Self::whole(&*file)).at(&dir.path().join(name))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let (size, mark) = text.split_once('-')?;
+        Some(Self { size: size.parse().ok()?, mark: u32::from_str_radix(mark, 16).ok()? })
     }
 
     fn whole(file: &dyn OpenFile) -> io::Result<Self> {

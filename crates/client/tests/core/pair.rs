@@ -224,10 +224,12 @@ impl Pair {
                     (self.now.wall_ms + self.clock_ahead_ms, Some(GrantId([1; 16])));
                 let (epoch, mirrors) = (self.epoch, Vec::new());
                 let card = Card {
+                    load: None,
                     epoch,
                     time_ms,
                     grant,
                     mirrors,
+                    takes_replacements: None,
                     wants_keys: false,
                     waiting: None,
                     fleet: None,

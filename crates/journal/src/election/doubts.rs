@@ -8,12 +8,12 @@ use crate::{
 use std::collections::BTreeSet;
 
 /// Every member that is not lost, if one doubts its store. Otherwise those that an earlier doubt
-/// still awaits.
+/// still awaits. [Pins](crate::pins) make that needless.
 pub(super) fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
     let members = || manifest.quorums().flatten().filter(|member| !mirrors.is_lost(member));
     let is_restored =
         |m: &Member| mirrors.peers.state(m.address).is_some_and(|state| state.restored.is_some());
-    let is_in_doubt = members().any(is_restored);
+    let is_in_doubt = members().any(is_restored) && manifest.pins.is_none();
     members().filter(|member| is_in_doubt || manifest.awaits(member)).cloned().collect()
 }
 

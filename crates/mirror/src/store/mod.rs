@@ -8,17 +8,20 @@ mod cleaner;
 mod copies;
 mod index;
 mod log;
+mod policies;
 mod record;
 mod results;
 mod sweep;
 
 pub use cleaner::Cleaner;
 pub use index::Worker;
+pub use policies::VerifiedPolicy;
 pub use record::{Change, Place, Placement, Record};
 
 use crate::{Error, Settings};
 use index::Index;
 use log::{Log, damage_at};
+use policies::Policies;
 use record::Location;
 use sealrun_handover::Acceptor;
 use sealrun_protocol::{Address, Identity, Rng, Secret, codec, mirror::Entry};
@@ -41,6 +44,7 @@ const BUFFER_BYTES: usize = 256 * 1024;
 pub struct Store<D> {
     pub log: Log<D>,
     pub index: Index,
+    pub policies: Policies,
     /// It was made just now, and so has forgotten nothing.
     pub is_new: bool,
     seed: Secret,
@@ -77,6 +81,7 @@ impl<D: Disk> Store<D> {
         let mut store = Self {
             log,
             index,
+            policies: Policies::default(),
             is_new,
             seed,
             reserve,

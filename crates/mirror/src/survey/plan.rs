@@ -55,12 +55,8 @@ impl Plan {
                 Some(Want {
                     owner,
                     item: Item {
-                        blob,
-                        count,
-                        retention: Retention::Keep,
-                        readers: None,
-                        overdraft: None,
                         wants_spare: wants_spare.then_some(true),
+                        ..Item::new(blob, count, Retention::Keep)
                     },
                     pieces: pieces(0..count),
                     sources: sources.clone(),

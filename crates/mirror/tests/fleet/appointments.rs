@@ -2,7 +2,7 @@
 
 use crate::net::{HOUR_MS, Net, User, terms};
 use sealrun_protocol::fleet::{
-    Grant, Kind, Offer, Origin, Outcome, Refusal, Replica, Saved, Ticket,
+    Grant, Kind, Offer, Origin, Outcome, Refusal, Replica, Saved, Succession, Ticket,
 };
 
 fn host(user: &User) -> Option<(&str, Origin)> {
@@ -213,4 +213,52 @@ fn each_administrators_roster_of_an_earlier_release_gets_into_the_log() {
     net.read(&mut bob);
     assert!(awaited(&bob).is_empty() && !bob.knows(&eve));
     assert!(bob.replica.roster().present(Kind::Worker).any(|it| it.0.name == "hidden"));
+}
+
+#[test]
+fn a_recovery_has_the_changes_of_key_that_only_the_lost_host_ordered() {
+    let (mut net, [mut ada, _, seq]) = lab(1);
+    let ticket = net.invite(&mut ada, "cy");
+    let mut cy = net.join(&ticket);
+    net.read(&mut ada);
+    let next = net.identity();
+    cy.replica.hand_over(Succession::new(&cy.identity, &next), net.now);
+    net.settle(&mut [&mut cy]);
+    net.switch_off();
+    net.switch_on(seq);
+    net.edit(&mut ada, |edit| edit.appoint_coordinator("seq", true));
+    let entry = ada.replica.roster().party(ticket.membership.party).unwrap();
+    assert_eq!(entry.address(), Some(next.address()));
+}
+
+#[test]
+fn a_change_of_key_that_no_coordinator_heard_is_not_left() {
+    let (mut net, [mut ada, mut bob, _]) = lab(1);
+    let (hub, next) = (net.switch_off(), net.identity());
+    bob.replica.hand_over(Succession::new(&bob.identity, &next), net.now);
+    net.settle(&mut [&mut bob]);
+    net.read(&mut ada);
+    net.switch_on(hub);
+    net.read(&mut ada);
+    assert!(ada.replica.is_current() && ada.knows(&bob));
+}
+
+#[test]
+fn a_hosts_gap_outranks_the_longer_log_that_it_lost_and_takes_in_its_entries() {
+    let (mut net, [mut ada, mut bob, _]) = lab(1);
+    let hub = net.switch_off();
+    let (membership, identity) = (hub.replica.membership().clone(), hub.identity.clone());
+    let mut replica =
+        Replica::new(membership, identity.clone(), hub.replica.save(), net.rng.fork());
+    net.switch_on(hub);
+    net.add_admin(&mut ada, "cy");
+    net.add_worker(&mut ada, "new");
+    net.switch_off();
+    net.forget();
+    replica.declare_gap(7, net.now);
+    net.switch_on(User { identity, replica });
+    net.edit(&mut bob, |_| Ok(()));
+    assert_eq!(awaited(&bob), ["ada"]);
+    net.edit(&mut ada, |_| Ok(()));
+    assert_eq!(awaited(&ada), ["cy", "new"]);
 }

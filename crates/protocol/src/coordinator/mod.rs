@@ -6,11 +6,12 @@ mod line;
 mod names;
 
 pub use line::Line;
-pub use names::{Family, Namer};
+pub use names::{Family, JobTag, Namer};
 
 use crate::{
     Address, KeyName,
     fleet::{FactId, Offer, Page},
+    standby::{HostReport, Readiness, StandbyKey},
 };
 use minicbor::{Decode, Encode};
 
@@ -18,6 +19,8 @@ use minicbor::{Decode, Encode};
 pub const MAX_KEYS: usize = 64;
 /// Of hashed keys, in each list of a call or an answer.
 pub const MAX_NAMES: usize = 2048;
+/// Of replaced jobs, in a call. That is at least one for each of its keys.
+pub const MAX_REPLACED: usize = 2 * MAX_NAMES + MAX_KEYS;
 
 /// Names one collection of the workers' keys. It is random, so no upload or waiver counts for another.
 pub type Round = u64;
@@ -52,6 +55,12 @@ pub enum Question {
     /// From any party, to any worker: the roster's log. It needs no appointment.
     #[n(10)]
     Log(#[n(0)] Offer),
+    /// From each of three hosts, to a coordinator or pool that they share. It needs no appointment.
+    #[n(12)]
+    Host(#[n(0)] HostReport),
+    /// To the same, from its standbys or an administrator.
+    #[n(13)]
+    Readiness,
 }
 
 /// Its lists take effect in this order. A worker sends it once all that led to it is committed.
@@ -81,6 +90,12 @@ pub struct Batch {
     /// It has entries of another branch of the roster's log, which may name workers.
     #[n(7)]
     pub has_orphans: Option<bool>,
+    /// The jobs for which it spends keys, or gives up spent ones. A replaced job can do neither.
+    #[n(8)]
+    pub jobs: Vec<(Family, JobTag)>,
+    /// Jobs that had any of these keys, and were replaced.
+    #[n(9)]
+    pub replaced: Vec<JobTag>,
 }
 
 /// A worker in the sender's roster.
@@ -138,6 +153,11 @@ pub enum Answer {
     Holders(#[n(0)] Vec<Vec<Holder>>),
     #[n(10)]
     Log(#[n(0)] Page),
+    /// `None` until the journal is on the hosts' mirrors.
+    #[n(12)]
+    StandbyKey(#[n(0)] Option<Box<StandbyKey>>),
+    #[n(13)]
+    Readiness(#[n(0)] Readiness),
 }
 
 /// A batch's frees and upload are committed, and so are these rulings.

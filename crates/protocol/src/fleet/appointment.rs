@@ -141,7 +141,8 @@ impl Edit {
             Some((_, last)) if last.origin == Origin::Ticket => {
                 self.add_appointment(host, Origin::Census)
             }
-            Some((_, last)) if last.host == host => {}
+            // It may have been enrolled again under another name, and cannot fetch from itself.
+            Some(_) if self.roster.coordinators_address() == entry.address() => {}
             Some((id, _)) => self.add_appointment(host, Origin::Move(id)),
             None => self.add_appointment(host, Origin::Census),
         }

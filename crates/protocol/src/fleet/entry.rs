@@ -34,6 +34,9 @@ pub enum Change {
     /// An entry of a branch that another has outranked.
     #[n(2)]
     Orphan(#[n(0)] Entry),
+    /// The coordinator's host may have lost entries, and so begins a census with a random number.
+    #[n(3)]
+    Gap(#[n(0)] Signed),
 }
 
 #[derive(Encode, Decode)]
@@ -112,10 +115,15 @@ impl Entry {
 }
 
 impl Change {
+    pub(super) fn gap(fleet: Address, lot: u64, host: &Identity) -> Self {
+        Self::Gap(Signed::new(Label::Gap, &(fleet, lot), host))
+    }
+
     pub(super) fn is_genuine(&self, fleet: Address) -> bool {
         match self {
             Self::Edit(edit) => edit.body.len() <= MAX_EDIT_BYTES && edit.is_genuine(Label::Edit),
             Self::Succession(_, succession) => succession.is_genuine(),
+            Self::Gap(gap) => gap.is_genuine(Label::Gap),
             Self::Orphan(entry) => match entry.open(fleet) {
                 None | Some((_, Self::Orphan(_))) => false,
                 Some((_, change)) => entry.is_genuine() && change.is_genuine(fleet),

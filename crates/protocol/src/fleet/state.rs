@@ -14,6 +14,8 @@ pub(super) struct State {
     pub fleet: Address,
     pub roster: Roster,
     pub rank: Rank,
+    /// The random number of each census that a host began after a gap in its journal.
+    pub gaps: Vec<u64>,
     /// The coordinator's host, or the user of the first ticket until the founder has confirmed one.
     pub host: Option<Address>,
     /// The digest of the edit that the next must follow.
@@ -24,6 +26,8 @@ pub(super) struct State {
     pub revoked: Vec<(Address, u64)>,
     /// How many of the log's facts are a later release's.
     pub unknown_facts: usize,
+    /// The parties that have a key from an orphan.
+    pub adopted: HashSet<FactId>,
     /// The tickets that another orderer may have spent. A second holder must not pass for the first.
     barred: HashSet<FactId>,
     /// The workers that have been appointed, on this branch or on one whose orphans it has.
@@ -86,6 +90,10 @@ pub(super) struct Effect {
     new_key: Option<Address>,
     /// For [`State::hosts`].
     host: Option<FactId>,
+    /// For [`State::gaps`].
+    gap: Option<u64>,
+    /// For [`State::adopted`].
+    adopted: Option<FactId>,
     is_decree: bool,
     /// It shows that somebody else has ordered entries, or spent tickets before there was a log.
     bars_tickets: bool,
@@ -94,6 +102,11 @@ pub(super) struct Effect {
 impl State {
     pub fn new(fleet: Address) -> Self {
         Self { fleet, ..Self::default() }
+    }
+
+    /// Names the last census, or is 0 before any.
+    pub fn census(&self) -> u64 {
+        self.rank.census() ^ self.gaps.last().unwrap_or(&0)
     }
 
     /// The rules that every reader checks. Signatures are the caller's to check.
@@ -108,6 +121,7 @@ impl State {
         let effect = match change {
             Change::Edit(edit) => self.effect_of_edit(edit, was_ordered)?,
             Change::Succession(id, it) => self.effect_of_succession(*id, it, was_ordered)?,
+            Change::Gap(gap) => self.effect_of_gap(gap)?,
             Change::Orphan(_) => return Err(Refusal::Stale),
         };
         Ok(if was_ordered { Effect { expires_ms: None, new_key: None, ..effect } } else { effect })
@@ -174,7 +188,7 @@ impl State {
         let Effect { facts, author, edit, is_barrier, leads, bars_tickets, .. } = effect;
         let is_unknown = |fact: &Fact| !fact.is_known();
         self.unknown_facts += facts.facts().filter(|it| is_unknown(it.1)).count();
-        let (is_first, census, host) = (self.edits.is_empty(), self.rank.census(), self.host);
+        let (is_first, census, host) = (self.edits.is_empty(), self.census(), self.host);
         let has = |test: fn(&Fact) -> bool| facts.facts().any(|(_, fact)| test(fact));
         let takes_away = has(|it| it.is_ended() || matches!(it, Fact::Removed | Fact::Freed(..)));
         let may_move = has(|it| matches!(it, Fact::Coordinator(_) | Fact::Unknown(_)))
@@ -191,13 +205,15 @@ impl State {
             ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
         self.revoked.extend(keys.map(|&key| (key, self.roster.version())));
         self.edits.extend(edit);
+        self.gaps.extend(effect.gap);
+        self.adopted.extend(effect.adopted);
         if let Some((digest, _)) = edit.filter(|_| is_barrier) {
             self.last_edit = digest;
         }
         if may_move {
             self.find_host();
         }
-        let is_census = is_first || census != self.rank.census();
+        let is_census = is_first || census != self.census();
         let awaited = match is_census {
             true => self.leads_in(&self.roster, author),
             false => self.leads_in(&leads, None),
@@ -214,7 +230,7 @@ impl State {
             || leads.appointment().is_some();
         let unused = if is_taken_over { &self.roster } else { &leads }.unused_tickets();
         self.barred.extend(unused.filter(|(_, it)| it.kind == Kind::Person).map(|(id, _)| id));
-        let salt = !self.rank.census();
+        let salt = !self.census();
         self.roster.apply(awaited.into_iter().map(|id| (id ^ salt, Fact::Awaited(id))).collect());
     }
 
@@ -248,7 +264,7 @@ impl State {
                 Effect { facts, is_barrier: true, is_decree: true, bars_tickets: true, ..effect };
             return is_admin.then_some(effect).ok_or(Refusal::NotAdmin);
         }
-        let is_before_census = census != self.rank.census();
+        let is_before_census = census != self.census();
         if is_before_census || follows == Hash::default() {
             effect.leads = facts.clone();
             effect.leads.retain(|id, _| self.roster.get(id).is_none());
@@ -277,6 +293,17 @@ impl State {
             Sort::Ordinary | Sort::Decree => return Err(Refusal::Stale),
         }
         Ok(Effect { facts, ..effect })
+    }
+
+    /// A host that was restored to before its successor's appointment has lost nothing that counts.
+    fn effect_of_gap(&self, gap: &Signed) -> Result<Effect, Refusal> {
+        match gap.read::<(Address, u64)>() {
+            Some((_, lot)) if self.gaps.contains(&lot) => Err(Refusal::Repeated),
+            Some((fleet, lot)) if fleet == self.fleet && self.host == Some(gap.signer()) => {
+                Ok(Effect { gap: Some(lot), bars_tickets: true, ..Effect::default() })
+            }
+            _ => Err(Refusal::Stale),
+        }
     }
 
     /// A first host orders its own joining, which another branch can only take on the founder's word.
@@ -311,13 +338,14 @@ impl State {
             let is_twin =
                 was_ordered && party.kind == Kind::Worker && party.keys.first() == Some(&from);
             return is_twin.then(|| self.second_machine(party, to)).flatten().ok_or(Refusal::Used);
-        } else if !was_ordered && self.barred.contains(&id) {
+        } else if !was_ordered && party.address().is_none() && self.barred.contains(&id) {
             return Err(Refusal::Doubtful);
         }
         let expires_ms = party.address().is_none().then_some(party.expires_ms);
         party.succeed(succession);
         let facts = Roster::from_iter([(id, Fact::Party(party))]);
-        Ok(Effect { facts, expires_ms, new_key: Some(to), ..Effect::default() })
+        let adopted = was_ordered.then_some(id);
+        Ok(Effect { facts, expires_ms, new_key: Some(to), adopted, ..Effect::default() })
     }
 
     /// Two branches gave one ticket to two machines. The other counts as removed, so a census waits for it.

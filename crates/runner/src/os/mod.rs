@@ -7,6 +7,7 @@ mod changes;
 mod channel;
 mod descendants;
 mod inherited;
+mod load;
 mod mark;
 mod mounts;
 mod namespace;
@@ -20,7 +21,6 @@ mod siblings;
 mod slot_lock;
 mod spawn;
 mod tree;
-mod turns;
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -33,13 +33,14 @@ pub use rustix::process::Pid;
 
 pub use changes::TreeWatch;
 pub use channel::{Bell, Channel};
-pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
+pub use descendants::{Children, Reaped, Usage, is_parent, resume, watch_named_parent};
 pub use inherited::{most_slots, raise_file_size, raise_open_files, restore_defaults};
+pub use load::{Load, machine_size, waits_so_far};
 pub use mark::{FolderMark, Mark, kill_marked, marked};
 pub use mounts::Probes;
 pub use namespace::account_name;
 pub use numbers::Number;
-pub use place::{is_mount_point, place_of};
+pub use place::{has_ample_room, is_mount_point, place_of};
 pub use procfs::{check_numbers, is_alive, working_folder};
 pub use program::check_program;
 pub use sandbox::Sandbox;
@@ -50,7 +51,6 @@ pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_chann
 pub use tree::{
     Entry, copy_readable, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk,
 };
-pub use turns::{Turn, Turns};
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;

@@ -8,6 +8,7 @@ mod environment;
 mod file_check;
 mod folder_check;
 mod logs;
+mod spent;
 mod unstored;
 mod watch;
 
@@ -25,20 +26,25 @@ use sealrun_protocol::{JobId, Now};
 use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Turn, Turns,
+    self, Channel, Children, Command, Load, Number, Process, Sandbox, SharedWords, SlotLock,
 };
 use crate::slot::Slot;
-use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
+use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop, Ticket};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
 pub use folder_check::Counter;
 use folder_check::OutFolder;
 use logs::Logs;
+use spent::Spent;
 
 /// The only argument of a shim.
 pub const FLAG: &str = "--job-shim";
 /// How often a full or failing disk is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How often a job that gives way looks for a free core, before it starts anyway.
+const LOOKS: u32 = 4;
+/// With more of that wait in their run time, short jobs would pass for long ones, and each take a commit.
+const COUNTED_WAIT: Duration = Duration::from_millis(50);
 
 /// Every program that starts a [`Runner`](crate::Runner) calls this first in `main`. It returns
 /// at once, unless the runner started this process as a shim: then it never returns.
@@ -75,8 +81,9 @@ struct Shim<'a> {
     talkative: bool,
     /// The last job's workspace, if it has been collected and is still to be deleted.
     collected: Option<PathBuf>,
+    spent: Spent,
     sandbox: Option<Sandbox>,
-    turns: Option<Turns>,
+    load: Option<Load>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,12 +122,13 @@ impl<'a> Shim<'a> {
         folders::make_dir(&slot)?;
         os::unlock(&slot);
         let slot = folders.full_name(&slot);
-        let turns = Turns::open().ok();
+        let load = Load::open().ok();
         let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
         // The sandbox may have mounted its own.
         os::check_numbers()?;
         Ok(Self {
+            spent: Spent::new(folders.clone(), setup.slot),
             setup,
             worker,
             slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
@@ -135,7 +143,7 @@ impl<'a> Shim<'a> {
             talkative: false,
             collected: None,
             sandbox,
-            turns,
+            load,
         })
     }
 
@@ -145,25 +153,20 @@ impl<'a> Shim<'a> {
         // Since the last start. If it began anew with each offer, recalls could outrun it for good.
         let mut waited = Duration::ZERO;
         while let Some(offer) =
-            offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
+            offers.receive_any(&mut buffer).map(|it| wire::decode::<Offer>(&it)).transpose()?
         {
             // Before the claim, so that a job that waits can still be recalled or cancelled.
-            let offered = Instant::now();
-            let turns = self.turns.filter(|_| self.slot.is_open(offer.ticket));
-            let turn = turns.and_then(|turns| turns.take(waited));
-            waited += offered.elapsed();
+            self.give_way(offer.ticket, &mut waited);
             // Offers outlive the worker in their socket, and must not start once it is dead.
             if !os::is_parent(self.setup.worker_pid) {
                 break;
             }
             if !self.slot.claim(offer.ticket) {
-                // A send may block.
-                drop(turn);
                 self.send(&wire::encode(&Report::Skipped)?)?;
                 continue;
             }
-            let mut finished = self.run(&offer, turn);
-            finished.ran_for += std::mem::take(&mut waited);
+            let mut finished = self.run(&offer);
+            finished.ran_for += std::mem::take(&mut waited).min(COUNTED_WAIT);
             if self.is_detached() {
                 self.remove_scratch();
                 self.leave(Some(finished));
@@ -173,9 +176,27 @@ impl<'a> Shim<'a> {
             self.send(&wire::encode(&Report::Done(offer.ticket, finished))?)?;
             // After the report, since a large scratch folder takes a while.
             self.remove_scratch();
+            // Otherwise Linux can starve a core's other threads for as long as short tasks of low
+            // priority follow each other there. See `journal/starved-threads.md`.
+            if offer.launch.yields {
+                thread::yield_now();
+            }
         }
         self.leave(None);
         Ok(())
+    }
+
+    /// Waits while the machine is crowded, until it has `waited` for as long as the worker asks.
+    fn give_way(&mut self, ticket: Ticket, waited: &mut Duration) {
+        while let patience = self.slot.patience()
+            && *waited < patience
+            && self.slot.is_open(ticket)
+            && self.load.as_mut().is_some_and(Load::is_crowded)
+        {
+            let began = Instant::now();
+            thread::sleep(patience / LOOKS);
+            *waited += began.elapsed();
+        }
     }
 
     /// If the worker is gone, the next wait shows that.
@@ -195,12 +216,12 @@ impl<'a> Shim<'a> {
         }
     }
 
-    fn run(&mut self, offer: &Offer, turn: Option<Turn>) -> Finished {
+    fn run(&mut self, offer: &Offer) -> Finished {
         let launch = &offer.launch;
         let allowed = self.slot.check_spawn(launch.job);
-        let unstarted = match allowed.map(|()| self.spawn(launch).map(|it| (it, turn))) {
+        let unstarted = match allowed.map(|()| self.spawn(launch)) {
             Err(finished) => *finished,
-            Ok(Ok((running, turn))) => match watch::watch(self, offer, running, turn) {
+            Ok(Ok(running)) => match watch::watch(self, offer, running) {
                 Ok(finished) => return finished,
                 Err(error) => self.delay(launch.job, &error),
             },

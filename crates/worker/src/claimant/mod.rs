@@ -4,8 +4,10 @@
 //! journalled as *in doubt* before it is asked for, and again when its job ends unstarted. A key in
 //! doubt that no job has is freed, which also cleans up after a crash.
 
+mod lineage;
 mod wait;
 
+pub use lineage::Lineage;
 pub use wait::Wait;
 
 use crate::coordinator::View;
@@ -112,6 +114,8 @@ pub trait Ledger {
     /// Every key, the oldest last.
     fn keys(&self) -> Vec<Family>;
     fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
+    /// Of the job that has the key for all users.
+    fn lineage(&mut self, key: Family) -> Result<Option<Lineage>, Self::Error>;
     /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
     fn has_orphans(&self) -> bool;
@@ -254,7 +258,12 @@ impl Claimant {
                 (self.turn, self.is_turn_unproven, self.ask_at) = (turn, true, now);
                 return;
             }
-            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) | Answer::Log(_) => {
+            Answer::Page(..)
+            | Answer::Status(_)
+            | Answer::Holders(_)
+            | Answer::Log(_)
+            | Answer::StandbyKey(_)
+            | Answer::Readiness(_) => {
                 return self.put_back(flight);
             }
         };
@@ -281,8 +290,9 @@ impl Claimant {
         }
         let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
+        let mut evidence = lineage::Evidence::default();
         for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
-            match ledger.usage(key)? {
+            match evidence.usage(key, ledger)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
                 Usage::Unknown if !has_forgotten => batch.frees.push((key, Claim::Held)),
                 Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
@@ -290,7 +300,7 @@ impl Claimant {
         }
         let mut jobs = Vec::new();
         if self.upload_for.is_some() {
-            batch.upload = self.next_upload(view, ledger)?;
+            batch.upload = self.next_upload(view, ledger, &mut evidence)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() {
             batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
@@ -298,7 +308,11 @@ impl Claimant {
             let spends =
                 self.spends.extract_if(.., |_, _| true).filter(|it| ledger.is_unfinished(it.0));
             (jobs, batch.spends) = spends.take(MAX_KEYS).unzip();
+            for (&job, key) in jobs.iter().zip(&batch.spends) {
+                evidence.spend(job, Family::of(key), ledger)?;
+            }
         }
+        evidence.attach(&mut batch);
         let (number, doubts) =
             (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
         self.flight = Some(Flight { number, batch, jobs, sent_at: None });
@@ -327,13 +341,14 @@ impl Claimant {
         &mut self,
         view: &View,
         ledger: &mut L,
+        evidence: &mut lineage::Evidence,
     ) -> Result<Option<Upload>, L::Error> {
         let Some(round) = self.round else { return Ok(None) };
         self.upload.take_if(|(begun_in, _)| *begun_in != round);
         let (_, left) = self.upload.get_or_insert_with(|| (round, ledger.keys()));
         let (mut keys, mut unstarted) = (Vec::new(), Vec::new());
         for &key in left.iter().rev().take(MAX_NAMES) {
-            match ledger.usage(key)? {
+            match evidence.usage(key, ledger)? {
                 Usage::Consumed => keys.push(key),
                 Usage::Unstarted => unstarted.push(key),
                 Usage::Unknown => {}

@@ -17,9 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Record {
     #[n(0)]
     Office(#[n(0)] Office),
-    /// Whether the journal may have lost records, and no census has begun since.
+    /// Set if the journal may have lost records, and no census has begun since.
     #[n(1)]
-    Gap(#[n(0)] bool),
+    Gap(#[n(0)] Option<Gap>),
     #[n(2)]
     Uploaded(#[n(0)] Uploader, #[n(1)] Round),
     /// It never makes a spent key a held one.
@@ -33,6 +33,18 @@ pub enum Record {
     /// Another worker has seen this ticket used, which the relay may hide from the host.
     #[n(6)]
     Used(#[n(0)] FactId),
+}
+
+/// Whose records the journal may lack. The graver is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum Gap {
+    /// Only those of another copy of the host, if there ever was one.
+    #[n(0)]
+    Foreign,
+    /// Its own too. The roster's log notes that under this random number.
+    #[n(1)]
+    Own(#[n(0)] u64),
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -63,7 +75,7 @@ pub enum Subject {
 #[derive(Default)]
 pub struct Book {
     pub office: Option<Office>,
-    pub has_gap: bool,
+    pub gap: Option<Gap>,
     uploaded: BTreeMap<Uploader, Round>,
     used_tickets: BTreeSet<FactId>,
     /// Under a name, and a place in `workers`. Only uploads give a name to several.
@@ -90,7 +102,7 @@ impl Book {
     pub fn apply(&mut self, record: &Record) {
         match record {
             Record::Office(office) => self.office = Some(*office),
-            Record::Gap(has_gap) => self.has_gap = *has_gap,
+            Record::Gap(gap) => self.gap = *gap,
             Record::Uploaded(worker, round) => _ = self.uploaded.insert(*worker, *round),
             Record::Claims(Claims { worker, claim, names }) => {
                 let place = self.place(*worker);
@@ -119,7 +131,7 @@ impl Book {
         Some(match subject {
             Subject::Office => Record::Office(self.office?),
             Subject::Used(ticket) => Record::Used(ticket),
-            Subject::Gap => Record::Gap(self.has_gap),
+            Subject::Gap => Record::Gap(self.gap),
             Subject::Uploaded(worker) => Record::Uploaded(worker, *self.uploaded.get(&worker)?),
         })
     }
@@ -191,7 +203,8 @@ impl Book {
             // The relay can hide that a ticket has been used.
             None => is_census && (worker.is_live() || view.doubtful.contains(id)),
         };
-        let workers = view.workers.iter().filter(|(id, it)| is_awaited(id, it));
+        let workers =
+            view.workers.iter().filter(|(id, it)| is_awaited(id, it) && !view.retired.contains(id));
         // No upload can show that a ticket had no other holder.
         let holders = view.earlier_holders.iter().filter(|_| is_census);
         let all = workers.map(|(id, it)| (id, &it.name)).chain(holders);

@@ -12,7 +12,7 @@ mod table;
 mod tests;
 mod view;
 
-pub use book::{Book, Office, Record, Subject};
+pub use book::{Book, Gap, Office, Record, Subject};
 pub use view::View;
 
 use keys::Judge;
@@ -20,8 +20,8 @@ use office::Takeover;
 use sealrun_protocol::{
     Address, Identity, KeyName, Rng,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, Question,
-        Status,
+        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES,
+        MAX_REPLACED, Question, Status,
     },
     fleet::Origin,
     limits::MAX_NAME_BYTES,
@@ -72,7 +72,7 @@ impl Coordinator {
             return None;
         } else if call.appointment != view.appointment {
             return Some(Reply::not_now(Delay::Roster));
-        } else if book.has_gap {
+        } else if book.gap.is_some() {
             return Some(Reply::not_now(Delay::Journal));
         }
         let is_admin = view.admins.contains(&caller);
@@ -156,7 +156,8 @@ fn decide(
     next_turn: u64,
 ) -> (Vec<Record>, Done) {
     let is_member = view.joined[&worker];
-    let mut judge = Judge { worker, is_member, batch, book, view, records: Vec::new() };
+    let mut judge = Judge::new(worker, batch, book, view);
+    judge.note_replaced(office);
     judge.free();
     let has_upload = judge.upload(office);
     // The worker checks its users' grants itself, but not by a roster that lacks a revocation.
@@ -203,12 +204,19 @@ fn is_within_limits(question: &Question) -> bool {
         keys.len() <= MAX_KEYS && keys.iter().all(|it| it.len() <= MAX_NAME_BYTES)
     };
     match question {
-        Question::Keys(Batch { frees, upload, holds, spends, .. }) => {
+        Question::Keys(Batch { frees, upload, holds, spends, replaced, .. }) => {
             let uploaded = upload.as_ref().map_or(0, |it| it.keys.len() + it.unstarted.len());
-            frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends)
+            frees.len().max(uploaded) <= MAX_NAMES
+                && fit(holds)
+                && fit(spends)
+                && replaced.len() <= MAX_REPLACED
         }
         Question::Holders(keys) => fit(keys),
-        Question::Fetch(_) | Question::Status | Question::Log(_) => true,
+        Question::Fetch(_)
+        | Question::Status
+        | Question::Log(_)
+        | Question::Host(_)
+        | Question::Readiness => true,
     }
 }
 

@@ -58,10 +58,10 @@ impl Takeover {
         match cx.office() {
             None if is_host => self.take_office(cx),
             // A host that has been succeeded may have yet to hand over.
-            _ if book.has_gap => {
+            _ if book.gap.is_some() => {
                 let census =
                     |it| Record::Office(Office { round: self.rng.u64(), is_census: true, ..it });
-                book.office.map(census).into_iter().chain([Record::Gap(false)]).collect()
+                book.office.map(census).into_iter().chain([Record::Gap(None)]).collect()
             }
             Some(office) if !office.is_filled && cx.has_room => self.fill(office, cx, now),
             _ => Vec::new(),

@@ -83,6 +83,7 @@ impl<D: Disk> Worker<D> {
         active.start_under(otherwise.definition);
         (active.adopted, active.has_files) = (Some(otherwise.into()), true);
         self.set_stage(job, Stage::Launched);
+        self.outflows.note_running(job, self.now.tick);
         if self.pause_scope(self.scheduler[&job].task()).is_some() {
             self.scheduler.start_nothing_before(self.now.tick + FIRST_LOOK);
         }

@@ -68,6 +68,7 @@ impl<D: Disk> Worker<D> {
         if let Some(progress) = self.scheduler.progress(&job) {
             let preview = self.preview(job);
             self.sessions.send(session, WorkerMessage::Progress(job, progress, preview));
+            self.announce_to(session, job, u32::MAX);
             if let Some(reason) = self.gate().obstacle(job).and_then(|it| it.explain()) {
                 self.sessions.send(session, WorkerMessage::Waiting(job, reason));
             }

@@ -41,6 +41,8 @@ pub(super) enum Stopping {
 enum LastWord {
     Mirrored {
         is_recoverable: bool,
+        #[serde(default)]
+        owes_a_pool: bool,
     },
     /// What the mirrors have not confirmed.
     Unproved(String),
@@ -48,7 +50,17 @@ enum LastWord {
 
 /// Stops the worker in `dir`, and succeeds only if its folder can then be thrown away.
 pub async fn retire(dir: &Path) -> Result<()> {
-    let (is_recoverable, folder) = (stop_with_proof(dir).await?, dir.display());
+    ensure!(
+        !super::pools::is_shared_host(dir),
+        "not stopped, since this worker keeps one of three copies of the coordinator's or a pool's \
+         journal. Name other hosts with `sealrun fleet coordinator A B C --wait 1h`, and repeat this"
+    );
+    let ((is_recoverable, owes_a_pool), folder) = (stop_with_proof(dir).await?, dir.display());
+    ensure!(
+        !owes_a_pool,
+        "stopped, but a pool has not confirmed that it has the outcomes of the jobs that ran here. \
+         Keep {folder}, start the worker from it, and repeat this while the pool's host is running"
+    );
     ensure!(
         is_recoverable,
         "stopped, but nobody could rebuild the worker from its mirrors. Keep {folder}, start the \
@@ -103,8 +115,8 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)
     Ok((folder, serde_json::from_value(answer.unwrap_or_default())?))
 }
 
-/// Returns whether somebody can rebuild the worker from its mirrors.
-async fn stop_with_proof(dir: &Path) -> Result<bool> {
+/// Returns whether somebody can rebuild the worker from its mirrors, and whether it owes a pool an outcome.
+async fn stop_with_proof(dir: &Path) -> Result<(bool, bool)> {
     let (_, last_word) = stop_process(dir, true).await?;
     let jobs = sealrun_runner::run_folder_of(dir)?;
     while sealrun_runner::shims_in(&jobs)? > 0 {
@@ -119,7 +131,9 @@ async fn stop_with_proof(dir: &Path) -> Result<bool> {
         dir.display()
     );
     let why = match last_word {
-        Some(LastWord::Mirrored { is_recoverable }) => return Ok(is_recoverable),
+        Some(LastWord::Mirrored { is_recoverable, owes_a_pool }) => {
+            return Ok((is_recoverable, owes_a_pool));
+        }
         Some(LastWord::Unproved(what)) => format!("most of the mirrors have not confirmed {what}"),
         None => "the mirrors may lack results, and only a running worker can ask them".into(),
     };
@@ -165,13 +179,23 @@ impl Shell {
             self.stopping = Some(Stopping::Committing(now.tick + LAST_COMMIT_WAIT));
         }
         let Some(Stopping::Committing(give_up_at)) = self.stopping else { return false };
-        self.worker.is_all_committed() || now.tick >= give_up_at
+        // A pool may not have polled since this worker started.
+        let is_heard = || self.waiting_stops.is_empty() || !self.worker.owes_a_pool();
+        self.worker.is_all_committed() && self.worker.has_taken_leave() && is_heard()
+            || now.tick >= give_up_at
     }
 
     /// Answers the stops that wait. No note is left, since it could be out of date when it is read.
     pub(super) async fn say_last_word(&mut self, connections: watch::Sender<()>) {
+        let tasks =
+            if self.waiting_stops.is_empty() { RunningTasks::Leave } else { RunningTasks::Await };
+        let pools = self.pools.stop(tasks).await;
         let word = match self.worker.stop_verdict() {
-            Ok(()) => LastWord::Mirrored { is_recoverable: self.worker.status().recoverable },
+            Ok(()) if pools.is_err() => LastWord::Unproved("the journals of its pools".into()),
+            Ok(()) => LastWord::Mirrored {
+                is_recoverable: self.worker.status().recoverable,
+                owes_a_pool: self.worker.owes_a_pool(),
+            },
             Err(what) => LastWord::Unproved(what.to_string()),
         };
         for (number, asker) in self.askers.drain() {

@@ -2,11 +2,13 @@
 //!
 //! Only an index is in memory. Requests and statements are read from the entry that it names.
 
+pub mod cancel_sets;
 pub mod claims;
 pub mod clock;
 pub mod filings;
 pub mod ledger;
 pub mod pauses;
+mod pools;
 pub mod record;
 mod sharing;
 
@@ -44,6 +46,7 @@ pub struct State {
     pub obeyed: BTreeMap<u64, u64>,
     /// The unfinished jobs that are cancelled, and why.
     pub cancels: BTreeMap<JobId, String>,
+    pub cancel_sets: cancel_sets::CancelSets,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -61,18 +64,23 @@ pub struct State {
     pub accepted_in: BTreeSet<(u64, Option<GrantId>)>,
     pub fleet: crate::fleet::Saved,
     pub claims: claims::Saved,
+    pub pools: pools::Saved,
     /// Of each fleet's coordinator, if this worker has hosted it.
     pub books: BTreeMap<Address, crate::coordinator::Book>,
     /// The jobs that are past retention, and stay only because nobody has collected them.
     pub overdue: HashSet<JobId>,
     /// The blobs of signed outcomes.
-    pub blobs: BTreeMap<JobId, BlobId>,
+    pub blobs: BTreeMap<JobId, Vec<BlobId>>,
     /// The entry with the newest record of each thing that is neither a job nor a key.
     pub homes: HashMap<Subject, u64>,
     /// The unfinished jobs that were released, each with the grant that did it.
     releases: BTreeMap<JobId, GrantId>,
     /// Of unfinished jobs, for each source on another worker, in order.
     pub permits: BTreeMap<JobId, Vec<Permit>>,
+    /// See [`Record::Followed`]. Once a job is dropped, its spent key has the mark.
+    pub followed: BTreeSet<JobId>,
+    /// Likewise for [`Record::Moved`].
+    pub moves: BTreeMap<JobId, u32>,
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
     names: HashMap<NameId, String>,
@@ -87,6 +95,8 @@ pub struct Job {
     pub phase: Phase,
     /// For whom it spent its key when it was accepted.
     pub key_scope: Option<KeyScope>,
+    /// It took that key over from another job.
+    pub has_replaced: bool,
     pub claim: Claim,
     /// The entry with its `Accepted` or `Settled` record.
     pub first_seq: u64,
@@ -113,6 +123,8 @@ pub enum Subject {
     Invite(Hash),
     Release(JobId),
     Permits(JobId),
+    Followed(JobId),
+    Moves(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
     Doubt(Family),
@@ -128,6 +140,7 @@ pub enum Subject {
     Obeyed(u64),
     Dropped(JobId),
     Forgot,
+    MemberTasks(Address),
 }
 
 impl State {
@@ -140,7 +153,10 @@ impl State {
         if record.is_deletion() && seq != UNWRITTEN {
             self.last_deletion = self.last_deletion.max(seq);
         }
+        self.cancel_sets.apply(record, seq);
+        self.pools.apply(record);
         match record {
+            Record::CancelSet(_) | Record::MemberTasks(..) => {}
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
             Record::Clock(reading) => self.clock.apply(*reading),
             Record::Settings(record::Settings { text, revision }) => {
@@ -149,6 +165,8 @@ impl State {
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Permits(job, permits) => drop(self.permits.insert(*job, permits.clone())),
+            Record::Followed(job) => drop(self.followed.insert(*job)),
+            Record::Moved(job, moves) => drop(self.moves.insert(*job, *moves)),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
@@ -177,7 +195,7 @@ impl State {
             Record::Pauses(pauses) => self.pauses = pauses.clone(),
             Record::Accepted(accepted) => {
                 let scope = accepted.scope.or(accepted.key.map(|_| KeyScope::User));
-                self.begin(accepted.head, Phase::Accepted, scope, seq);
+                self.begin(accepted.head, Phase::Accepted, scope, accepted.replaced.is_some(), seq);
                 if seq != UNWRITTEN {
                     self.accepted_in.insert((seq, Some(accepted.head.grant)));
                     self.accepted_in.extend(accepted.readers.as_ref().map(|_| (seq, None)));
@@ -190,19 +208,19 @@ impl State {
                     self.keys.refold(key, accepted.refolded());
                 }
             }
-            Record::Settled(head, _) => self.begin(*head, Phase::Settled, None, seq),
+            Record::Settled(head, _) => self.begin(*head, Phase::Settled, None, false, seq),
             Record::Started { job, ahead, .. } => {
                 self.step(job, Phase::Started { ahead: *ahead }, seq)
             }
             Record::Requeued(job) => self.step(job, Phase::Accepted, seq),
             Record::Stored(stored) => self.end(stored.job, seq),
             Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
-            Record::Ended(job, _, blob) => {
+            Record::Ended(job, _, blobs) => {
                 self.end(*job, seq);
-                if let Some(blob) = blob
+                if !blobs.is_empty()
                     && self.jobs.get(job).is_some_and(|job| job.claim != Claim::GivenUp)
                 {
-                    self.blobs.insert(*job, *blob);
+                    self.blobs.insert(*job, blobs.clone());
                 }
             }
             Record::Mailbox(note) => self.filings.apply(note),
@@ -262,6 +280,8 @@ impl State {
                 Some(Record::Coordinator(fleet, self.books.get(&fleet)?.current(subject)?))
             }
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
+            Subject::Followed(job) => self.jobs.get(&job).map(|_| Record::Followed(job)),
+            Subject::Moves(job) => Some(Record::Moved(job, *self.moves.get(&job)?)),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
@@ -272,6 +292,9 @@ impl State {
             Subject::AsFiles => Some(Record::AsFiles(self.as_files.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
+            Subject::MemberTasks(member) => {
+                Some(Record::MemberTasks(member, self.pools.tasks.get(&member)?.clone()))
+            }
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
@@ -283,6 +306,10 @@ impl State {
 
     pub fn grant_named(&self, name: &str) -> Option<&Grant> {
         self.grants.get(self.by_name.get(name)?)
+    }
+
+    pub fn is_live(&self, grant: GrantId) -> bool {
+        self.grants.get(&grant).is_some_and(|it| it.live)
     }
 
     pub fn live_grants(&self) -> impl Iterator<Item = &Grant> {
@@ -355,9 +382,24 @@ impl State {
         deadline_ms <= self.time_for(deadline_ms)
     }
 
-    fn begin(&mut self, head: Head, phase: Phase, key_scope: Option<KeyScope>, seq: u64) {
-        let claim = Claim::initial(key_scope);
-        let new = Job { grant: head.grant, phase, key_scope, claim, first_seq: seq, last_seq: seq };
+    fn begin(
+        &mut self,
+        head: Head,
+        phase: Phase,
+        key_scope: Option<KeyScope>,
+        has_replaced: bool,
+        seq: u64,
+    ) {
+        let claim = Claim::initial(key_scope, self.pools.is_child(&head.job));
+        let new = Job {
+            grant: head.grant,
+            phase,
+            key_scope,
+            has_replaced,
+            claim,
+            first_seq: seq,
+            last_seq: seq,
+        };
         let job = self.jobs.entry(head.job).or_insert(new);
         job.first_seq = seq;
         if job.phase == phase {
@@ -474,9 +516,12 @@ impl Subject {
                 Some(Self::LeftCancel(*job))
             }
             Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
+            Record::Followed(job) => Some(Self::Followed(*job)),
+            Record::Moved(job, _) => Some(Self::Moves(*job)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
+            Record::MemberTasks(member, _) => Some(Self::MemberTasks(*member)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(_) => Some(Self::Skip),
             Record::OnceKeyed(..) => Some(Self::OnceKeyed),

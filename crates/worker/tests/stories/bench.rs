@@ -190,6 +190,8 @@ impl Bench {
             inputs: None,
             plain_inputs: None,
             key_status: None,
+            priority: None,
+            replaces: None,
             readers: None,
             files: None,
         };

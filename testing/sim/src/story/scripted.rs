@@ -9,10 +9,13 @@ mod outputs;
 mod placement;
 mod repairs;
 mod saved_results;
+mod segments;
 mod settings;
 mod snapshots;
+mod sources;
 mod stops;
 pub(super) mod synchronised_homes;
+mod turns;
 mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};

@@ -31,6 +31,7 @@ pub enum Step {
     Write,
     Sync(Written),
     Read,
+    Reread,
     Store(Fetched),
 }
 
@@ -41,7 +42,7 @@ impl BlobServer {
         quota_bytes: u64,
         rng: Rng,
     ) -> io::Result<Self> {
-        let limits = Limits { quota_bytes, min_free_bytes: 128 << 10 };
+        let limits = Limits { quota_bytes, min_free_bytes: 128 << 10, floor_bytes: 0 };
         let blobs = Blobs::open(disk.folder(FOLDER), limits, mirror.identity().clone())?;
         mirror.set_blobs(blobs.clone());
         let (writer, calls, answers) = (Writer::new(blobs.clone(), rng), vec![], VecDeque::new());
@@ -117,11 +118,20 @@ impl World {
             Step::Sync(written) => {
                 server.writer.sync(written, |reply| commands.push(LinkCommand::Send(reply)))?;
                 server.is_writing = false;
+                if server.blobs.has_rereads() {
+                    self.on_disk(node, Step::Reread);
+                }
                 self.write_soon(node);
             }
             Step::Store(fetched) => {
                 server.blobs.store(fetched, now)?;
                 self.report.count("state: a mirror fetched pieces from another");
+            }
+            Step::Reread => {
+                server.blobs.reread_next();
+                if server.blobs.has_rereads() {
+                    self.on_disk(node, Step::Reread);
+                }
             }
             Step::Read => {
                 commands.extend(

@@ -1,5 +1,6 @@
 //! `batch`: checks a sample sheet, submits its jobs, and reports each as it ends.
 
+mod cancel;
 mod report;
 mod save;
 mod send;
@@ -15,10 +16,10 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures_util::future::join_all;
 use sealrun_client::{
-    Client, Error, JobState, Rehearsal, Spec, Work, Worker, core::MAX_HELD_BYTES,
+    Client, Error, JobState, Priority, Rehearsal, Replace, Spec, Work, Worker, core::MAX_HELD_BYTES,
 };
-use sealrun_protocol::job_key::{Case, fold};
-use sealrun_protocol::{Now, Rng};
+use sealrun_protocol::job_key::{Case, fold, form};
+use sealrun_protocol::{Address, JobId, Now, Rng};
 use sealrun_sheet::{
     self as sheet, Attempt, Catalogue, Checked, Columns, Job, Known, Problem, Rerun, SentRows,
     Series, Sheet,
@@ -27,7 +28,7 @@ use sealrun_storage::folder::RealFolder;
 use serde_json::json;
 
 use super::jobs::TimeLimit;
-use super::workers;
+use super::{describe, workers};
 use crate::failure;
 use crate::output;
 use crate::text;
@@ -54,6 +55,9 @@ pub struct Batch {
     /// Return once each job is accepted, or left on the mirrors of a worker that is off. The same command without this collects them
     #[arg(long, conflicts_with = "out")]
     leave: bool,
+    /// low, normal or urgent, for the rows that have no priority of their own
+    #[arg(long, default_value_t)]
+    priority: Priority,
     #[command(flatten)]
     sharing: super::sharing::Sharing,
     /// Check the sheet and print its jobs, but send nothing
@@ -65,6 +69,18 @@ pub struct Batch {
     /// Keep the jobs of the rows that this sheet shares with earlier runs, as after a correction
     #[arg(long, conflicts_with = "again")]
     resume: bool,
+    /// Give each key to a new job if its first never started, or is no reagent and did not succeed. With an ID, replace that job. Steps that depend on those are repeated too
+    #[arg(long, value_name = "JOB", num_args = 0..=1, require_equals = true, default_missing_value = "", conflicts_with_all = ["cancel", "queued"])]
+    replace: Vec<String>,
+    /// The jobs that those name, by their rows' workers and keys.
+    #[arg(skip)]
+    replaced: HashMap<(Address, String), String>,
+    /// Cancel the sheet's jobs, at once on each worker, and send no others
+    #[arg(long, conflicts_with_all = ["out", "ttl", "check", "again"])]
+    cancel: bool,
+    /// With --cancel, spare the jobs that have started
+    #[arg(long, requires = "cancel", conflicts_with_all = ["out", "ttl", "check", "again"])]
+    queued: bool,
     /// `--again` may then have been said for those rows, and must not spend a reagent unasked.
     #[arg(skip)]
     has_keyless_rows: bool,
@@ -72,8 +88,15 @@ pub struct Batch {
 
 pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let start = args.limit.start_later(client);
-    let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
+    let Checked { jobs, repeats, has_files, .. } = match checked_sheet(client, &args).await {
+        Err(error) if args.cancel => return Err(error.context("no job was cancelled")),
+        checked => checked?,
+    };
     args.has_keyless_rows = jobs.iter().any(|job| job.key.is_none());
+    if args.cancel {
+        return cancel::run(client, &args, &jobs, start).await;
+    }
+    args.find_replaced(client, &jobs).await?;
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
     // that can stop a run once it is recorded, since a corrected sheet would not continue it.
     let mut found = vec![Rehearsal::default(); jobs.len()];
@@ -130,6 +153,7 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
     sent_rows.add(&sent);
+    args.note_kept_priorities(client, &jobs, &sent).await;
     let later = send::in_turn(client, &sent, later);
     let followed = report.follow(client, sent, later, &stop).await;
     sent_rows.add(&report.sent);
@@ -265,12 +289,58 @@ impl Batch {
             dir: Some(self.dir().into()),
             key: job.key.clone(),
             readers: self.sharing.readers(),
+            priority: job.priority.unwrap_or(self.priority),
             ttl: self.ttl,
             leave: self.leave,
+            replace: self.replace_for(job),
             // Only its series can say whether a row without a key is a second run.
             again: self.again && !self.has_keyless_rows || job.key.is_none(),
             ..Spec::default()
         }
+    }
+
+    /// Only a few are read, so that a large sheet is not held up.
+    async fn note_kept_priorities(&self, client: &Client, jobs: &[Job], sent: &[(usize, JobId)]) {
+        let asked = |index: usize| jobs[index].priority.unwrap_or(self.priority).unless_normal();
+        for (id, asked) in
+            sent.iter().filter_map(|&(index, id)| Some((id, asked(index)?))).take(SHOWN)
+        {
+            let note =
+                client.job(id).await.ok().and_then(|job| describe::kept_priority(&job, asked));
+            note.into_iter().for_each(output::note);
+        }
+    }
+
+    fn replace_for(&self, job: &Job) -> Option<Replace> {
+        let key = job.key.as_ref().filter(|_| !self.replace.is_empty())?;
+        Some(match self.replaced.get(&(job.address, key.clone())) {
+            Some(id) => Replace::Job(id.clone()),
+            None if self.replace.iter().any(String::is_empty) => Replace::First,
+            None => Replace::Step,
+        })
+    }
+
+    async fn find_replaced(&mut self, client: &Client, rows: &[Job]) -> Result<()> {
+        for id in self.replace.iter().filter(|id| !id.is_empty()) {
+            let old = client.job_to_replace(id).await?;
+            let keys_in = |case| {
+                let own = old.key.as_ref().map(|key| form(key, case));
+                let keys = rows
+                    .iter()
+                    .filter(|it| it.address == old.worker_address)
+                    .flat_map(|it| &it.key);
+                Vec::from_iter(keys.filter(|key| Some(form(key, case)) == own))
+            };
+            let keys =
+                [Case::Kept, Case::Folded].into_iter().map(keys_in).find(|it| !it.is_empty());
+            let why = || {
+                Error::BadReplace(format!("no row has the worker and key of job {:.12}", old.job))
+            };
+            for key in keys.ok_or_else(why)? {
+                self.replaced.insert((old.worker_address, key.clone()), old.job.to_string());
+            }
+        }
+        Ok(())
     }
 
     /// Names the row, if the error is about one of the jobs.
@@ -290,12 +360,12 @@ impl Batch {
         }
     }
 
-    async fn series(
+    async fn attempt<'a>(
         &self,
         client: &Client,
-        jobs: &[Job],
-        works: &[Option<Work>],
-    ) -> Result<Series> {
+        jobs: &'a [Job],
+        works: &'a [Option<Work>],
+    ) -> Result<Attempt<'a>> {
         let home = &*RealFolder::at(client.home().dir());
         if self.has_keyless_rows
             && let requests = client.digest_of_earlier_releases().await?
@@ -305,9 +375,18 @@ impl Batch {
         }
         let path = self.path().filter(|it| it.is_file()).map(std::path::absolute).transpose()?;
         let path = path.unwrap_or_default().display().to_string();
-        let attempt =
-            Attempt { jobs, works, path, wall_ms: Now::system().wall_ms, rerun: self.rerun() };
-        let series = Series::join(home, &attempt, &mut Rng::system())?;
+        Ok(Attempt { jobs, works, path, wall_ms: Now::system().wall_ms, rerun: self.rerun() })
+    }
+
+    async fn series(
+        &self,
+        client: &Client,
+        jobs: &[Job],
+        works: &[Option<Work>],
+    ) -> Result<Series> {
+        let attempt = self.attempt(client, jobs, works).await?;
+        let series =
+            Series::join(&*RealFolder::at(client.home().dir()), &attempt, &mut Rng::system())?;
         if series.kept > 0 {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");
         }

@@ -1,6 +1,6 @@
 //! Sends items to a worker's mirrors, until a majority has each or cannot be had.
 
-use super::{NotLeft, Step};
+use super::{NotLeft, Sender, Step};
 use bytes::Bytes;
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
@@ -32,7 +32,7 @@ const MIRRORS_IN_A_DATAGRAM: usize = 8;
 pub struct Members {
     /// Only these are believed: the card's, the relay's, and any that one of them names.
     known: BTreeSet<Address>,
-    set: Option<SetId>,
+    pub set: Option<SetId>,
     version: Version,
     pub sets: Vec<Vec<Address>>,
     pub keys: BTreeMap<Address, PublicKeys>,
@@ -79,6 +79,12 @@ impl Members {
         true
     }
 
+    pub fn tell(&self, sender: &mut Sender, now: Duration) {
+        let members = self.sets.last().cloned().unwrap_or_default();
+        let known = members.iter().filter_map(|it| self.keys.get(it).cloned()).collect();
+        sender.set_members(members, known, now);
+    }
+
     fn have_majority(&self, counts: impl Fn(&Address) -> bool) -> bool {
         let has_majority = |set: &Vec<Address>| {
             set.iter().filter(|it| counts(it)).count() >= quorum::size(set.len())
@@ -88,6 +94,10 @@ impl Members {
 }
 
 impl Items {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.len() < WINDOW
     }
@@ -96,6 +106,10 @@ impl Items {
         let (id, data) = (item.id(), codec::encode(item).into());
         let (answers, asked, tries, retry_at, is_held) = Default::default();
         self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at, is_held });
+    }
+
+    pub fn has(&self, job: JobId) -> bool {
+        self.0.iter().any(|sent| sent.jobs.contains(&job))
     }
 
     /// Stops sending the items that hold this job's request. Returns all their jobs.

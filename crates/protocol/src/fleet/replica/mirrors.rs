@@ -19,6 +19,10 @@ const MAX_TICKETS: usize = 6144;
 
 impl Replica {
     pub(super) fn next_put(&mut self, now: Now) -> Option<Put> {
+        if self.outcome() == Outcome::Left {
+            let own = self.identity.address();
+            self.errand.post.take_if(|it| matches!(it, Post::Succession(it) if it.from() == own));
+        }
         if self.outcome() == Outcome::Left && self.errand.post.is_some() {
             let left_bytes: usize = self.history.left_edits().map(codec::encoded_len).sum();
             let own = self.errand.own.as_ref().filter(|_| self.history.is_found());
@@ -33,7 +37,7 @@ impl Replica {
             .as_ref()
             .filter(|_| !matches!(self.outcome(), Outcome::Refused(_)))?
         {
-            Post::Use(succession) => Some(Put::Succession((**succession).clone())),
+            Post::Succession(succession) => Some(Put::Succession((**succession).clone())),
             Post::Bulletin(signer) => {
                 let mut replaces = Vec::from_iter(self.board.bulletins.keys().copied());
                 let forebears = self.bulletins().flat_map(|(_, contents)| contents.replaces);
@@ -69,13 +73,26 @@ impl Replica {
         if self.is_before_upgrade() {
             return upgrade::open_keys(self.roster());
         }
-        let (state, wants_all) =
-            (self.history.expected(0), self.is_orderer() || self.errand.wants_uses);
+        let (state, wants_all) = (
+            self.history.expected(self.history.last_left_ms()),
+            self.is_orderer() || self.errand.wants_uses,
+        );
         let unused = self.unused_tickets(&state).into_iter();
         let mut wanted =
             Vec::from_iter(unused.filter(|it| wants_all || state.is_first_ticket(it.0)));
         wanted.sort_by_key(|(_, party)| party.expires_ms);
-        wanted.iter().rev().take(MAX_TICKETS).filter_map(|(_, party)| party.open_key()).collect()
+        let tickets = wanted.iter().rev().filter_map(|(_, party)| party.open_key());
+        tickets.chain(self.doubtful_keys().into_keys()).take(MAX_TICKETS).collect()
+    }
+
+    /// The people's keys that a lost host may have replaced. An administrator whose coordinator is silent
+    /// may be about to recover it. The next host looks after the keys that only orphans told of.
+    fn doubtful_keys(&self) -> BTreeMap<Address, FactId> {
+        let adopted = &self.history.state().adopted;
+        let has_any = self.errand.wants_uses || self.is_orderer() && !adopted.is_empty();
+        let mut keys = if has_any { self.history.newest_keys() } else { BTreeMap::new() };
+        keys.retain(|_, person| self.errand.wants_uses || adopted.contains(person));
+        keys
     }
 
     /// Those that a left edit makes or withdraws too.
@@ -164,12 +181,12 @@ impl Replica {
     }
 
     fn read_uses(&mut self, answers: &[Registers]) {
-        let state = self.history.expected(0);
+        let state = self.history.expected(self.history.last_left_ms());
         let tickets = self
             .unused_tickets(&state)
             .into_iter()
             .filter_map(|(id, it)| Some((it.open_key()?, id)));
-        let tickets = BTreeMap::from_iter(tickets);
+        let tickets = BTreeMap::from_iter(tickets.chain(self.doubtful_keys()));
         let mut uses = Vec::from_iter(
             answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession),
         );

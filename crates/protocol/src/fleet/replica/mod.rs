@@ -67,7 +67,7 @@ struct Errand {
     post: Option<Post>,
     is_read: bool,
     is_patient: bool,
-    /// The coordinator is silent, so an administrator asks the mirrors who has joined of late.
+    /// The coordinator is silent, so an administrator asks the mirrors who has joined or changed keys.
     wants_uses: bool,
     asked: BTreeSet<Address>,
     /// The tickets that the mirrors have been asked about.
@@ -85,7 +85,7 @@ struct Errand {
 enum Post {
     /// With its signer.
     Bulletin(Arc<Identity>),
-    Use(Box<Succession>),
+    Succession(Box<Succession>),
 }
 
 impl Replica {
@@ -134,8 +134,17 @@ impl Replica {
         entry.keys[0] = Address(Hash::labelled("sealrun/1/fleet/founder", &[&secret.0]).0);
         roster.insert(party, Fact::Party(entry));
         let (head, rank, host) = Default::default();
-        let membership =
-            Membership { fleet, fleet_name, party, reader_key, admins, head, rank, host };
+        let membership = Membership {
+            fleet,
+            fleet_name,
+            party,
+            reader_key,
+            admins,
+            head,
+            rank,
+            host,
+            is_pool: None,
+        };
         let mut replica = Self::new(membership, founder, Saved { roster, ..Saved::default() }, rng);
         replica.begin_log();
         replica.with_secret(Some(secret))
@@ -185,6 +194,11 @@ impl Replica {
 
     pub fn orphans(&self) -> &BTreeMap<Head, Entry> {
         self.history.orphans()
+    }
+
+    /// How many parties have a key from an orphan. The next read looks for their later ones.
+    pub fn adopted(&self) -> usize {
+        self.history.state().adopted.len()
     }
 
     pub fn mark(&self) -> Mark {
@@ -293,7 +307,7 @@ impl Replica {
                 fleet: state.fleet,
                 follows: state.last_edit,
                 seen: log.head().length,
-                census: rank.census(),
+                census: log.state().census(),
                 expires_ms: now
                     .wall_ms
                     .saturating_add(self.ahead_ms)
@@ -316,7 +330,7 @@ impl Replica {
     pub fn owed_edit(&mut self, now: Now) -> Option<Edit> {
         let roster = self.roster();
         let is_due = roster.unconfirmed_host().is_some() || roster.awaited().next().is_some();
-        let census = self.history.state().rank.census();
+        let census = self.history.state().census();
         let has_told_all = self.orphans().is_empty()
             && self.history.left_edits().filter_map(Change::delta).all(|it| it.census == census);
         let mut edit = is_due.then(|| self.edit(now))??;
@@ -332,11 +346,21 @@ impl Replica {
         self.begin(own, Some(Post::Bulletin(signer)), now);
     }
 
-    /// Uses this party's ticket, or changes its key. Only the use of a ticket can be left.
+    /// Uses this party's ticket, or changes its key. Only the use of a ticket can be left. The mirrors
+    /// get a change of key once it is ordered, in case the coordinator's host is then lost.
     pub fn hand_over(&mut self, succession: Succession, now: Now) {
-        let is_ticket = succession.from() != self.identity.address();
-        let post = is_ticket.then(|| Post::Use(succession.clone().into()));
+        let post = Some(Post::Succession(succession.clone().into()));
         self.begin(Some(Change::Succession(self.membership().party, succession.into())), post, now);
+    }
+
+    /// For a worker whose journal may have gone back. If it hosts the coordinator, a census begins,
+    /// since only an administrator may know of what it has lost. A repeat does nothing.
+    pub fn declare_gap(&mut self, lot: u64, now: Now) {
+        if self.is_orderer() && !self.history.state().gaps.contains(&lot) {
+            let gap = Change::gap(self.membership().fleet, lot, &self.identity);
+            self.history.order(&gap, &self.identity, now.wall_ms);
+            self.settle();
+        }
     }
 
     /// Of the last change, once the replica is no longer busy.

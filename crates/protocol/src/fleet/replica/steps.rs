@@ -133,6 +133,7 @@ impl Replica {
                     self.heard = Some(began);
                 }
                 self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
+                self.history.level_ms = time_ms;
                 self.history.give_up(&answered);
                 self.settle();
             }

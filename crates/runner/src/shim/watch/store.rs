@@ -16,7 +16,7 @@ impl Watch<'_> {
             && !self.offer.launch.has_inputs
             && self.offer.launch.outputs.is_empty()
             && self.logs_fit_in_memory()
-            && folders::remove_if_empty(&self.workspace)
+            && self.shim.spent.dispose_if_empty(&self.workspace, self.offer.launch.yields)
     }
 
     /// The bytes so far that would be in the result, or fewer. Inputs and scratch files are not.

@@ -2,7 +2,7 @@
 
 use super::{Claims, Due};
 use crate::{
-    coordinator::{self, Context, Coordinator, Reply},
+    coordinator::{self, Context, Coordinator, Gap, Reply},
     machine::{Result, Worker, commits::Step, sessions::Caller},
     state::record::Record,
 };
@@ -22,6 +22,8 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let answer = match call.question {
             Question::Log(offer) => self.answer_about_log(caller.user, offer)?.map(Answer::Log),
+            Question::Host(report) => Some(self.answer_host(caller.user, report)),
+            Question::Readiness => self.readiness(caller.user),
             _ => self.coordinate(caller.user, &call)?,
         };
         if let Some(answer) = answer {
@@ -34,8 +36,16 @@ impl<D: Disk> Worker<D> {
     /// What the journal has lost may be the very record that made this worker a coordinator's host.
     pub(in crate::machine) fn doubt_books(&mut self) -> Result {
         let fleets = BTreeSet::from_iter(self.state.books.keys().copied().chain(self.own_fleet()));
-        let gap = |fleet| Record::Coordinator(fleet, coordinator::Record::Gap(true));
-        fleets.into_iter().try_for_each(|fleet| self.record(gap(fleet)))
+        let is_own = self.open_gap() >= Some(sealrun_journal::Gap::Own);
+        let gap = Some(if is_own { Gap::Own(self.rng.u64()) } else { Gap::Foreign });
+        fleets.into_iter().try_for_each(|fleet| {
+            let gravest = coordinator::Record::Gap(gap.max(self.gap_in_book(fleet)));
+            self.record(Record::Coordinator(fleet, gravest))
+        })
+    }
+
+    pub(in crate::machine) fn gap_in_book(&self, fleet: Address) -> Option<Gap> {
+        self.state.books.get(&fleet)?.gap
     }
 
     pub(super) fn answer_own_call(&mut self, call: &Call) -> Result {
@@ -46,9 +56,10 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_coordinator(&mut self) -> Result {
-        let now = self.now.tick;
+        let (now, fleet) = (self.now.tick, self.claims().fleet);
         // An old roster may not name this worker, and the news of a gap would then be dropped.
         while !self.is_roster_stale()
+            && (self.gap_in_book(fleet).is_none() || self.fleet.is_current())
             && let Some((coordinator, context)) = self.coordinator()
             && let records = coordinator.poll_records(context, now)
             && !records.is_empty()

@@ -10,7 +10,7 @@ pub use requests::Ruling;
 
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
 use crate::{
-    claimant::{Claimant, Draft, Event, Ledger, Usage, Wait},
+    claimant::{Claimant, Draft, Event, Ledger, Lineage, Usage, Wait},
     coordinator::{Coordinator, View},
     state::{claims, ledger::KeyHome, record::Record},
 };
@@ -388,6 +388,10 @@ impl<D: Disk> Ledger for Worker<D> {
 
     fn usage(&mut self, key: Family) -> Result<Usage> {
         self.usage_of(key)
+    }
+
+    fn lineage(&mut self, key: Family) -> Result<Option<Lineage>> {
+        self.lineage_of(key)
     }
 
     fn has_forgotten(&self) -> bool {

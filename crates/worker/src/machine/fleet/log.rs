@@ -4,6 +4,7 @@ use super::{BY_ORDER, Member, PERSON_BYTES};
 use crate::machine::{Result, Worker};
 use crate::{
     claimant::Wait,
+    coordinator::Gap,
     fleet::{self, Lease},
     state::record::{Reading, Record},
 };
@@ -52,12 +53,15 @@ impl<D: Disk> Worker<D> {
         offer: Offer,
     ) -> Result<Option<Page>> {
         let Some(member) = &mut self.fleet.member else { return Ok(None) };
+        let (adopted, is_shared) = (member.replica.adopted(), self.config.is_pool());
         let page = member.replica.answer(caller, offer, self.now);
-        if page.is_member.is_none() {
-            // Its use of a ticket may have been left on the mirrors.
+        if page.is_member.is_none() || member.replica.adopted() > adopted {
+            // The mirrors may have its use of a ticket, or a later change of key.
             member.read_soon();
-        } else if member.replica.roster().name_of(Kind::Worker, caller).is_some() {
-            // The page renews a lease, which a copy that has been replaced must not do.
+        }
+        if member.replica.roster().name_of(Kind::Worker, caller).is_some() || is_shared {
+            // The page renews a lease, which a copy that has been replaced must not do. With standbys,
+            // the relay could make such a copy, and have it pass an old roster for current.
             self.reserve(0)?;
         }
         self.save_roster().map(|()| Some(page))
@@ -85,6 +89,18 @@ impl<D: Disk> Worker<D> {
         }
     }
 
+    /// A clock's jump can end a lease long before the next read. One that gets no answer is repeated.
+    pub(super) fn read_if_lease_has_lapsed(&mut self) {
+        let now = self.lease_from(self.now);
+        if let Some(member) = self.fleet.member.as_mut().filter(|it| !it.is_reading)
+            && let Some((_, lease)) = member.lease
+            && lease.has_run_out(now)
+            && member.lapsed.replace(lease) != Some(lease)
+        {
+            member.read_soon();
+        }
+    }
+
     fn lease_from(&self, asked: Now) -> Lease {
         let since_ms = self.now.tick.saturating_sub(asked.tick).as_millis() as u64;
         Lease { wall_ms: asked.wall_ms, ran_ms: self.state.clock.ran_ms().saturating_sub(since_ms) }
@@ -92,7 +108,11 @@ impl<D: Disk> Worker<D> {
 
     /// Journals the entries and the facts that have changed, and obeys the new orders.
     pub(super) fn save_roster(&mut self) -> Result {
+        let gap = self.config.fleet.as_ref().and_then(|it| self.gap_in_book(it.fleet));
         let Some(Member { replica, recorded, .. }) = &mut self.fleet.member else { return Ok(()) };
+        if let Some(Gap::Own(lot)) = gap {
+            replica.declare_gap(lot, self.now);
+        }
         let (fleet, revision) = (replica.membership().fleet, replica.revision());
         if replica.roster().version() == 0 || recorded.replace(revision) == Some(revision) {
             return Ok(());

@@ -53,6 +53,8 @@ struct Member {
     recorded: Option<u64>,
     /// The coordinator's last word in this run, and when it was asked for.
     lease: Option<(Duration, Lease)>,
+    /// The last lease whose end has caused a read.
+    lapsed: Option<Lease>,
     /// The reads since one had that word.
     unanswered: u32,
     is_reading: bool,
@@ -75,6 +77,13 @@ struct Member {
 }
 
 impl Fleet {
+    /// Whether the recorded roster has the word of the coordinator, which may be this worker.
+    pub fn is_current(&self) -> bool {
+        let member = self.member.as_ref();
+        member
+            .is_some_and(|it| it.replica.is_current() && it.recorded == Some(it.replica.revision()))
+    }
+
     pub fn has_orphans(&self) -> bool {
         self.member.as_ref().is_some_and(|member| !member.replica.orphans().is_empty())
     }
@@ -159,6 +168,7 @@ impl<D: Disk> Worker<D> {
             self.await_roster();
             self.journal.refresh_mirrors();
         }
+        self.read_if_lease_has_lapsed();
         let mut has_caught_up = self.config.fleet.is_none() && !self.fleet.is_applied;
         if let Some(member) = &mut self.fleet.member {
             if member.next_read_at <= now.tick {
@@ -220,6 +230,8 @@ impl<D: Disk> Worker<D> {
                 self.claims.iter_mut().for_each(|claims| claims.ask_soon());
             }
         }
+        report.confirmed &=
+            !self.awaits_members() || self.dispatcher().is_some_and(|it| it.is_empty());
         self.sessions.send(caller.session, WorkerMessage::Fleet(number, report));
     }
 
@@ -271,6 +283,7 @@ impl<D: Disk> Worker<D> {
             replica: Replica::new(membership, self.identity.clone(), saved, self.rng.fork()),
             recorded: None,
             lease: None,
+            lapsed: None,
             unanswered: 0,
             is_reading: false,
             read_at: self.now.tick,

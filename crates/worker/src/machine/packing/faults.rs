@@ -10,11 +10,12 @@ use crate::{
         Effect, RECHECK, Result, Worker, admission::clip, commits::Step, gate::Obstacle,
         scheduler::Stage,
     },
+    outflow::Outflow,
     state::record::Record,
 };
 use sealrun_protocol::{
     JobId,
-    job::{Kept, Outcome, State},
+    job::{Kept, Outcome, Payload, State},
 };
 use sealrun_storage::Disk;
 use std::{io, mem};
@@ -27,6 +28,8 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn cancel_packing(&mut self, job: JobId) -> Result {
         if self.gate().obstacle(job).is_none() {
             return Ok(());
+        } else if self.is_flowing(job) || self.has_tree(job) && self.packer(job).is_mirroring() {
+            return self.give_up_tree(job);
         }
         let packer = self.packer(job);
         packer.given_up = true;
@@ -75,12 +78,16 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
-        self.note_fault(job, error);
         let packer = self.packer(job);
         packer.failed.push(op);
         if packer.sealing().is_some() {
             self.go_on_sealing(job, |sealing| sealing.in_place |= sealrun_storage::is_full(error));
         }
+        self.handle_fault(job, error)
+    }
+
+    pub(super) fn handle_fault(&mut self, job: JobId, error: &io::Error) -> Result {
+        self.note_fault(job, error);
         // Its user has asked already, while the task ran, and room may never come.
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
             self.cancel_packing(job)?;
@@ -101,7 +108,9 @@ impl<D: Disk> Worker<D> {
 
     /// The folder has all that is left of the output again, and the blob is of no more use.
     pub(super) fn restored(&mut self, job: JobId) -> Result {
-        let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
+        let outcome = self.outcome_so_far(job).clone();
+        let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
+        self.outflows.tell(job, Outflow::handle_withdrawn);
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
         packer.inherited = false;
@@ -109,7 +118,7 @@ impl<D: Disk> Worker<D> {
         let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
-        self.after_commit(Step::Effect(Effect::Forget(blob)));
+        blob.into_iter().for_each(|blob| self.after_commit(Step::Effect(Effect::Forget(blob))));
         match self.packers[&job] {
             Packer { given_up: true, .. } => self.keep_instead(job),
             Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),
@@ -120,7 +129,8 @@ impl<D: Disk> Worker<D> {
 
     fn keep_instead(&mut self, job: JobId) {
         let (state, note, kept) = (State::Cancelled, GIVEN_UP.into(), Some(Kept::GivenUp));
-        let outcome = Outcome { state, note, kept, ..self.outcome_so_far(job).clone() };
+        let outcome =
+            Outcome { state, note, kept, ..interrupted(self.outcome_so_far(job).clone(), "") };
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
         self.set_aside(job);
     }

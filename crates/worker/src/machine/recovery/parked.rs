@@ -74,9 +74,12 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Owner(_)
         | Record::Grant(_)
         | Record::Released(..)
+        | Record::Followed(_)
+        | Record::Moved(..)
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
+        | Record::MemberTasks(..)
         | Record::Skip(_)
         | Record::OnceKeyed(..)
         | Record::AsFiles(_)
@@ -87,6 +90,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Floor(_)
         | Record::Pauses(_)
         | Record::SpentKey(_)
+        | Record::CancelSet(_)
         | Record::ForgetKeys(..) => None,
     }
 }
@@ -116,6 +120,8 @@ mod tests {
             let (request, receipt, task) = (signed(), signed(), Default::default());
             let record = match rng.below(6) {
                 0 | 1 => Record::Accepted(Accepted {
+                    signer: None,
+                    child: None,
                     head,
                     request,
                     receipt,
@@ -124,8 +130,11 @@ mod tests {
                     scope: None,
                     readers: None,
                     first_in: None,
+                    replaced: None,
                 }),
                 2 => Record::Started {
+                    share: None,
+                    child: None,
                     job,
                     ahead: false,
                     definition: None,
@@ -134,7 +143,7 @@ mod tests {
                     sources: None,
                 },
                 3 => Record::Settled(head, request),
-                _ => Record::Ended(job, request, None),
+                _ => Record::Ended(job, request, Vec::new()),
             };
             plain.apply(&record, seq);
             parked.apply(&mut state, &record, seq);

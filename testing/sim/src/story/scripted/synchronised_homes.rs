@@ -4,7 +4,7 @@ use crate::{Violation, dice::Dice, story::Story};
 use sealrun_client::{
     Result,
     core::{Core, Draft, Record},
-    store::{Outbox, Process, State, Store, Transaction},
+    store::{Outbox, Process, State, Store, Transaction, repair},
 };
 use sealrun_protocol::{Identity, JobId, Now, Rng};
 use sealrun_storage::{fake::FakeDisk, folder::Folder};
@@ -215,6 +215,38 @@ fn a_shorter_copy_of_a_segment_takes_back_no_request() -> Result<(), Violation> 
                 disk = disk.copy();
             }
         }
+    }
+    Ok(())
+}
+
+/// Only a program that still has the longer file open can save its requests.
+#[test]
+fn a_home_without_hard_links_sends_nothing_while_it_lacks_a_request() -> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (disk, user) =
+            (story.world.clients[0].disk.copy(), story.world.clients[0].user.clone());
+        let (now, folder) = (story.world.clock(crate::world::Who::Client(0)), outbox(&disk));
+        let mut draft = || Draft { key: None, again: false, leave: false, ..story.draft("quick") };
+        let save = |program: &mut Program, draft| program.turn(now, |it| it.save(vec![draft]));
+        let mut program = Program::start(&disk, &user, dice.rng());
+        save(&mut program, draft()).unwrap();
+        let segments = folder.names().unwrap().into_iter().filter(|it| it.contains('-'));
+        let copies = Vec::from_iter(segments.map(|it| (folder.read(&it).unwrap(), it)));
+        let last = draft();
+        let job = save(&mut program, last.clone()).unwrap()[0];
+        if seed % 3 == 0 {
+            disk.power_loss(0);
+        }
+        copies.iter().for_each(|(bytes, name)| folder.replace(name, bytes).unwrap());
+        if seed % 3 == 2 {
+            program.turn(now, |it| check(it, &[(job, last)], &BTreeSet::new())).unwrap();
+        } else {
+            program = Program::start(&disk, &user, dice.rng());
+            assert_eq!(save(&mut program, last).unwrap_err().code(), "damaged_outbox");
+            assert!(repair(&*folder).unwrap() > 0);
+        }
+        save(&mut program, draft()).unwrap();
     }
     Ok(())
 }
