@@ -95,9 +95,13 @@ def replace_disk(rig, node):
     rig.off(f"relay{node}", reboot=True), shutil.rmtree(rig.dir / f"relay{node}"), rig.start_relay(node)
 
 
-def retire(rig, node):
+def drain(rig, node):
     with helped_in_the_control(rig):
         rig.cli("relay", "drain", "--dir", rig.dir / f"relay{node}", "--wait", "60s")
+
+
+def retire(rig, node):
+    drain(rig, node)
     rig.off(f"relay{node}"), shutil.rmtree(rig.dir / f"relay{node}")
     rig.cli("relay", "forget", "--dir", rig.dir / f"relay{nodes(rig)[0]}", rig.urls[node])
 

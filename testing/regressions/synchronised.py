@@ -5,12 +5,12 @@ from rig import *
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def rsync(source, target):
-    subprocess.run(["rsync", "-au", f"{source}/", target], check=True)
+def rsync(source, target, *options):
+    subprocess.run(["rsync", "-au", *options, f"{source}/", target], check=True)
 
 
 @contextlib.contextmanager
-def taken_back(*command):
+def taken_back(*command, options=()):
     """The command runs FC1 just after the home was copied to `laptop`. It must have run once in the end."""
     with Rig() as rig:
         owner, home, laptop = rig.add_user(), rig.dir / "alice", rig.dir / "laptop"
@@ -24,6 +24,6 @@ def taken_back(*command):
             if (original := home / "outbox" / copy.name).exists():
                 second = original.stat().st_mtime_ns // 10**9 - CONTROL
                 os.utime(copy, (second, second))
-        rsync(laptop, home), rsync(home, laptop)
+        rsync(laptop, home, *options), rsync(home, laptop, *options)
         yield rig
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")
