@@ -280,6 +280,12 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
         Err("the path is empty".into())
     } else if let Some(url) = FileUrl::parse(value).filter(|_| param.kind == "file") {
         url.map(drop).map_err(|why| why.to_string())
+    } else if param.kind == "file"
+        && Path::new(value).components().all(|it| it == Component::CurDir)
+    {
+        Err("the task would get this folder under a name that depends on where `batch` is called; write \
+             it as ../NAME. That is new work, so if this row has run, collect it with `sealrun fetch` instead"
+            .into())
     } else if param.kind == "file" {
         let path = dir.join(value);
         path.metadata().map_err(|why| format!("cannot read {}: {why}", path.display()))?;

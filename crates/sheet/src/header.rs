@@ -9,8 +9,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROWS: usize = 1000;
 /// Illumina's list of samples. Their other data sections repeat it for one program each.
 const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
-/// The last words of the names of Illumina's sections that hold names and values, and no table.
-const SETTINGS: [&str; 4] = ["Settings", "Header", "Reads", "Manifests"];
+/// Illumina's sections that hold names and values, and no table. So does each program's `…_Settings`.
+const SETTINGS: [&str; 3] = ["Header", "Reads", "Manifests"];
 /// Sections whose short lines are no samples.
 const NOTES: [&str; 4] = ["note", "notes", "comment", "comments"];
 
@@ -27,7 +27,7 @@ pub struct Table {
     pub separator: u8,
     pub section: Option<String>,
     /// The row that names its section, or 0.
-    start: usize,
+    pub start: usize,
 }
 
 /// A later table, which may hold more samples or more about the same ones.
@@ -71,9 +71,9 @@ impl Table {
         tables.pop().ok_or_else(|| Problem::whole(wanted.lack()))
     }
 
-    /// The rows above the header that are neither empty, comments nor in another section.
-    pub fn titles(&self, text: &str, wanted: &Wanted) -> impl Iterator<Item = Record> {
-        let mut is_title = !self.section.as_ref().is_some_and(|name| wanted.is_data(name));
+    /// The rows above the header that are neither empty, short comments nor in another section.
+    pub fn titles(&self, text: &str) -> impl Iterator<Item = Record> {
+        let mut is_title = true;
         records(text, self.separator)
             .filter(move |record| {
                 let is_label = record.section().is_some();
@@ -81,7 +81,9 @@ impl Table {
                 is_title && !is_label
             })
             .take_while(|record| record.number < self.header.number)
-            .filter(|record| record.first().is_some() && !record.is_comment())
+            .filter(|it| {
+                it.first().is_some() && (!it.is_comment() || it.fills(self.header.filled()))
+            })
     }
 
     /// The rows between the header and the next section, whatever its name, that are not empty.
@@ -97,7 +99,7 @@ impl Table {
         records(text, self.separator).filter_map(|record| {
             let name = record.section().filter(|_| record.number != self.start)?;
             let is_known =
-                is_of_kind(name, &SETTINGS) || self.is_repeated() && is_of_kind(name, &["Data"]);
+                holds_settings(name) || self.is_repeated() && is_of_kind(name, &["Data"]);
             (!is_known).then(|| (record.number, format!("[{name}]")))
         })
     }
@@ -142,12 +144,16 @@ impl Table {
             record.fills(self.header.filled()) && 2 * count >= filled.len()
                 || !is_notes && count > 0 && count == filled.len()
         };
-        for record in below.filter(|it| it.first().is_some() && !it.is_comment()) {
+        let named = || self.header.headings().filter(|it| !it.is_empty());
+        let is_header =
+            |it: &Record| named().all(|name| it.has(name)) && it.filled() == self.header.filled();
+        for record in below.filter(|it| it.first().is_some() && (!it.is_comment() || is_header(it)))
+        {
+            is_settings &= !is_header(&record);
             if let Some(name) = record.section() {
-                (label, is_settings) = (Some(record.number), is_of_kind(name, &SETTINGS));
+                (label, is_settings) = (Some(record.number), holds_settings(name));
                 (plate, is_notes) = (None, is_of_kind(name, &NOTES));
             } else if let Some(number) = label.filter(|_| !is_settings || record.filled() > 2) {
-                let named = || self.header.headings().filter(|it| !it.is_empty());
                 // Another table about the same samples or projects has a header of its own.
                 if plate.is_none() && named().any(|it| record.has(it)) {
                     let has_keys = self.header.has("key") && record.has("key");
@@ -294,6 +300,10 @@ impl Wanted<'_> {
     }
 }
 
+fn holds_settings(section: &str) -> bool {
+    is_of_kind(section, &["Settings"]) || SETTINGS.iter().any(|it| is_alike(it, section))
+}
+
 fn is_of_kind(section: &str, kinds: &[&str]) -> bool {
     let kind = section.rsplit('_').next().unwrap_or(section);
     kinds.iter().any(|it| is_alike(it, kind))
@@ -306,7 +316,7 @@ fn tables(text: &str, separator: u8, wanted: &Wanted) -> Vec<Table> {
     let (mut is_searched, mut searched) = (wanted.columns.section.is_none(), 0);
     for record in records(text, separator) {
         if let Some(name) = record.section() {
-            (is_searched, searched) = (wanted.is_data(name) || !is_of_kind(name, &SETTINGS), 0);
+            (is_searched, searched) = (wanted.is_data(name) || !holds_settings(name), 0);
             parts.push((Some(name.to_owned()), record.number, None));
         } else if is_searched && searched < MAX_TITLE_ROWS {
             let (.., best) = parts.last_mut().expect("it starts with one");

@@ -90,7 +90,12 @@ fn is_label(cell: &str) -> bool {
 fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Problem>> {
     let (width, mut other_header) = (table.header.filled(), None);
     let entry = |record: Record| {
-        if record.fills(width) || other_header.is_some_and(|width| record.fills(width)) {
+        let first = record.first().unwrap_or_default().into();
+        if record.is_comment() {
+            return Ok(Entry::Comment(record.number, first));
+        }
+        let is_left_out = wanted.columns.section.is_some() && record.number < table.start;
+        if !is_left_out && [width].iter().chain(&other_header).any(|it| record.fills(*it)) {
             let why = format!(
                 "it looks like a job, but is above the header in row {}; move the header to the top \
                  or, if this is a title, put a '#' before it",
@@ -99,9 +104,9 @@ fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Probl
             return Err(Problem::in_row(record.number, why));
         }
         other_header = other_header.or(wanted.fit(&record).map(|_| record.filled()));
-        Ok(Entry::Title(record.number, record.first().unwrap_or_default().into()))
+        Ok(Entry::Title(record.number, first))
     };
-    table.titles(text, wanted).map(entry).collect()
+    table.titles(text).map(entry).collect()
 }
 
 /// Each heading comes with whether the header repeats it.
@@ -123,13 +128,13 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
         let why = format!("{total:?} looks like a row of totals; if it is, put a '#' before it");
         return Err(Problem::in_row(number, why));
     }
-    if let Some(first) = record.first().filter(|it| is_comment(it) && !is_formula_error(it)) {
-        return Ok(Entry::Comment(number, first.into()));
-    }
     let named = headings.iter().filter(|(name, _)| !name.is_empty());
     if named.clone().filter(|(name, _)| record.has(name)).count() >= named.count().min(2) {
         let why = "it looks like a second header, which differs from the first; run each sheet alone or, if it is a value, add a column";
         return Err(Problem::in_row(number, why));
+    }
+    if let Some(first) = record.first().filter(|it| is_comment(it) && !is_formula_error(it)) {
+        return Ok(Entry::Comment(number, first.into()));
     }
     let first = record.cells.first().map_or("", String::as_str);
     if let Some(mark) = OTHER_COMMENT_MARKS.iter().find(|&mark| first.starts_with(mark)) {

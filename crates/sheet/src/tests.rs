@@ -2,6 +2,7 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use clap::Parser;
+use proptest::test_runner::{Config, RngSeed};
 use sealrun_protocol::Address;
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
 
@@ -362,4 +363,50 @@ fn a_value_can_be_made_from_cells() {
         jobs("A,1\nB,\n").unwrap_err(),
         ["row 4, column lane: the cell is empty, and the value of sample is made from it"]
     );
+}
+
+#[test]
+fn a_second_header_is_no_comment() {
+    let sheet = "#Sample_ID,Well\nS1,A1\n#Well,Sample_ID\nA2,S2\n";
+    assert!(problems(sheet, AS_IT_CAME)[0].contains("second header"));
+}
+
+/// Each `*` becomes its row's number. Illumina's own sections hold no jobs, so they are left out.
+const LINES: [&str; 13] = [
+    "key,sample",
+    "key,sample",
+    "K*,S*",
+    "K*,S*",
+    "K*,S*",
+    ",S*",
+    "S*",
+    "#K*,S*",
+    "",
+    "[Data]",
+    "[Samples]",
+    "[Long_Reads]",
+    "[Run_Header]",
+];
+
+proptest::proptest! {
+    #![proptest_config(Config { rng_seed: RngSeed::Fixed(0), ..Config::with_cases(20_000) })]
+
+    #[test]
+    fn each_row_runs_or_is_named_or_stops_the_sheet(
+        lines in proptest::collection::vec(proptest::sample::select(&LINES[..]), 2..8),
+    ) {
+        let rows = Vec::from_iter((1..).zip(lines));
+        let text = rows.iter().map(|(row, line)| line.replace('*', &format!("{row}")) + "\n");
+        let text = String::from_iter(text);
+        let Flags { columns } = Flags::parse_from("batch --worker seq --task run".split(' '));
+        let read = super::read(text.as_bytes(), &columns, &PARAMS.map(Into::into)).unwrap();
+        let Ok(sheet) = read else { return Ok(()) };
+        let skipped = [sheet.comments, sheet.titles, sheet.sections].concat();
+        let is_named = |row: usize| skipped.iter().any(|it| it.0 == row);
+        for &(row, _) in rows.iter().filter(|it| it.1.contains('*')) {
+            let label = rows[..row].iter().rfind(|it| it.1.starts_with('['));
+            let is_told = is_named(row) || label.is_some_and(|it| is_named(it.0));
+            assert!(is_told || sheet.rows.iter().any(|it| it.number == row), "row {row} of\n{text}");
+        }
+    }
 }
