@@ -5,6 +5,7 @@
 
 use super::manifest::{Entry, Found, Kind, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
 use crate::os::{self, Version};
+use crate::staging::STAGE_PREFIX;
 use crate::{At, Error};
 use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
 use sealrun_storage::FileExt;
@@ -64,6 +65,21 @@ impl Inputs {
     /// What the request says for a parameter that was given `path`.
     pub fn value(param: &str, path: &Path) -> String {
         format!("{param}/{}", own_name(path))
+    }
+
+    /// Fails if saving a result in `out` would change the input at `path`.
+    pub fn check_outside(out: &Path, path: &Path) -> Result<(), Error> {
+        if !path.is_dir() {
+            return Ok(());
+        }
+        let (input, whole) = (path.canonicalize().at(path)?, std::path::absolute(out).at(out)?);
+        match whole.ancestors().find_map(|it| it.canonicalize().ok()) {
+            Some(made_in) if made_in.starts_with(input) => Err(Error::Inputs(format!(
+                "the result would be saved in {out:?}, inside the input {path:?}, so a repeat of \
+                 this command would be other work; save it outside"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The length of their archive.
@@ -180,6 +196,13 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
     let mut name = own_name(root).into_bytes();
     for part in step.path().strip_prefix(root).expect("a walk stays under its root") {
         name.extend([b"/", part.as_encoded_bytes()].concat());
+    }
+    if step.file_name().as_encoded_bytes().starts_with(STAGE_PREFIX.as_bytes()) {
+        return Err(Error::Inputs(format!(
+            "{:?} is an unfinished download, perhaps of a run on these very inputs; finish it with \
+             `sealrun fetch`, or remove it",
+            step.path()
+        )));
     }
     let source = step.into_path();
     let (kind, version, modified) = match source.metadata().at(&source)? {

@@ -275,9 +275,11 @@ impl Drop for Staging {
     }
 }
 
+pub(super) const STAGE_PREFIX: &str = ".sealrun-partial-";
+
 /// An archive cannot hold a file of this name, which depends on its own hash.
 pub(super) fn stage_name(content: Hash) -> String {
-    format!(".sealrun-partial-{content:.32}")
+    format!("{STAGE_PREFIX}{content:.32}")
 }
 
 pub(super) fn listing_name(content: Hash) -> String {

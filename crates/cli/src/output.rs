@@ -20,6 +20,14 @@ pub enum Format {
     Json,
 }
 
+/// How much a reader took before it went.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Taken {
+    Nothing,
+    Some,
+    All,
+}
+
 /// Passes on a task's output: untouched to files and pipes, escaped to a terminal.
 #[derive(Default)]
 pub struct TaskOutput {
@@ -29,16 +37,24 @@ pub struct TaskOutput {
 
 impl Format {
     pub fn print(self, value: &impl Serialize, as_text: impl FnOnce() -> String) -> Result<()> {
-        match self {
-            Self::Json => json(value),
-            Self::Text => data(as_text()),
-        }
+        self.deliver(value, as_text).map(drop)
+    }
+
+    /// Like [`Format::print`], and returns whether a reader took any of it.
+    pub fn deliver(self, value: &impl Serialize, as_text: impl FnOnce() -> String) -> Result<bool> {
+        let line = if self == Self::Json { text::json(value)? } else { as_text() };
+        Ok(deliver(line)? > Taken::Nothing)
     }
 
     /// For a command whose only result, to a person, is that it worked.
     pub fn confirm(self, value: &impl Serialize, message: impl Display) -> Result<()> {
-        note(message);
-        if self == Self::Json { json(value) } else { Ok(()) }
+        self.tell(value, message).map(drop)
+    }
+
+    /// Like [`Format::confirm`], and returns whether a reader took any of it.
+    pub fn tell(self, value: &impl Serialize, message: impl Display) -> Result<bool> {
+        let is_read = tell(message);
+        if self == Self::Json { self.deliver(value, String::new) } else { Ok(is_read) }
     }
 }
 
@@ -61,20 +77,53 @@ pub fn data(line: impl Display) -> Result<()> {
     deliver(line).map(drop)
 }
 
-/// Like [`data`], and returns whether the reader was still there.
-pub fn deliver(line: impl Display) -> Result<bool> {
-    match writeln!(Blocking(io::stdout()), "{}", text::block(&line.to_string())) {
-        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
-        result => result.map(|()| true).context(
+/// Like [`data`], and returns how much the reader took.
+pub fn deliver(line: impl Display) -> Result<Taken> {
+    offer(Blocking(io::stdout()), format!("{}\n", text::block(&line.to_string())).as_bytes())
+        .context(
             "cannot write to standard output; what was asked may have been done (`sealrun jobs` \
-             lists the jobs)",
-        ),
-    }
+         lists the jobs)",
+        )
 }
 
 pub fn note(message: impl Display) {
+    tell(message);
+}
+
+/// Like [`note`], and returns whether any of it could be written.
+pub fn tell(message: impl Display) -> bool {
+    let line = format!("{}\n", text::block(&message.to_string()));
     // There is nowhere left to report a failure.
-    let _ = Log.write_all(format!("{}\n", text::block(&message.to_string())).as_bytes());
+    offer(Log, line.as_bytes()).is_ok_and(|taken| taken > Taken::Nothing)
+}
+
+/// Writes until the reader has gone.
+fn offer(sink: impl Write, bytes: &[u8]) -> io::Result<Taken> {
+    let mut sink = Watched { sink, has_taken: false };
+    match sink.write_all(bytes) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe && sink.has_taken => Ok(Taken::Some),
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Taken::Nothing),
+        result => result.map(|()| Taken::All),
+    }
+}
+
+struct Watched<W> {
+    sink: W,
+    has_taken: bool,
+}
+
+impl<W: Write> Write for Watched<W> {
+    /// Bytes in this process's own buffer have reached nobody.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = self.sink.write(bytes)?;
+        self.sink.flush()?;
+        self.has_taken = true;
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn error(error: &anyhow::Error) {
@@ -97,18 +146,25 @@ pub fn progress_bar(verb: &'static str) -> ProgressBar {
 
 impl TaskOutput {
     pub fn write(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<()> {
-        let (mut sink, terminal): (Box<dyn Write>, _) = match stream {
+        match self.offer(stream, bytes)? {
+            Taken::All => Ok(()),
+            _ => Err(ErrorKind::BrokenPipe.into()),
+        }
+    }
+
+    /// Like [`TaskOutput::write`], but a reader that has gone is no error.
+    pub fn offer(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<Taken> {
+        let (sink, terminal): (Box<dyn Write>, _) = match stream {
             Stream::Stdout => (Box::new(Blocking(io::stdout())), io::stdout().is_terminal()),
             Stream::Stderr => (Box::new(Blocking(io::stderr())), io::stderr().is_terminal()),
         };
         if terminal {
             // Tools draw progress with carriage returns, which could also hide what came before.
             let lines = self.decode(stream, bytes)?.replace("\r\n", "\n").replace('\r', "\n");
-            sink.write_all(text::block(&lines).as_bytes())?;
+            offer(sink, text::block(&lines).as_bytes())
         } else {
-            sink.write_all(bytes)?;
+            offer(sink, bytes)
         }
-        sink.flush()
     }
 
     /// One line for each piece, with bytes that are not UTF-8 replaced.

@@ -31,7 +31,7 @@ mod proof;
 mod setup;
 pub mod transfers;
 
-pub use self::core::{Observed, Observer, PlanError};
+pub use self::core::{Given, Observed, Observer, PlanError};
 pub use client::{
     Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Rehearsal, Spec, Updates, Work, Worker,
     seal_recovery, store, unseal_recovery,

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -17,7 +17,7 @@ use sealrun_protocol::message::Stream;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::output::{self, TaskOutput};
+use crate::output::{self, Taken, TaskOutput};
 use crate::stop::Stop;
 use crate::{failure, text};
 
@@ -83,7 +83,7 @@ pub async fn save(
 ) -> Result<Saved> {
     let worker = job.worker_address;
     let (mut has_begun, is_on_disk) = (false, &AtomicBool::new(false));
-    let download = client.fetch_unseen(job.request, dir, move |now: Progress| {
+    let download = client.fetch(job.request, dir, move |now: Progress| {
         // The first report only gives the size.
         if std::mem::replace(&mut has_begun, true) {
             last_progress.note(worker);
@@ -123,19 +123,22 @@ pub async fn save(
 ///
 /// If that is the whole result, and the reader took all of it, it has been handed over. That collects
 /// only a small one: a repeat of the command would empty the file that a large one was sent to.
-pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Stop) -> Result<()> {
+///
+/// Returns whether a reader took any of it, if there was any.
+pub async fn print(
+    client: &Client,
+    job: &Job,
+    saved: Option<&Saved>,
+    stop: &Stop,
+) -> Result<Option<bool>> {
     let last_progress = LastProgress::default();
-    let (mut output, mut is_cut_short) = (TaskOutput::default(), false);
+    let (mut output, mut is_cut_short, mut is_read) = (TaskOutput::default(), false, None);
     let mut sink = |stream, bytes: &[u8]| {
-        let written = output.write(stream, bytes);
+        let taken = output.offer(stream, bytes)?;
         last_progress.note(job.worker_address);
-        match written {
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => {
-                is_cut_short = true;
-                Ok(())
-            }
-            result => result,
-        }
+        is_cut_short |= taken < Taken::All;
+        is_read = is_read.max((!bytes.is_empty()).then_some(taken > Taken::Nothing));
+        Ok(())
     };
     let printed = match (saved, &job.stdout, &job.stderr) {
         (Some(saved), ..) => print_saved(saved, &mut sink).map_err(Into::into),
@@ -158,7 +161,8 @@ pub async fn print(client: &Client, job: &Job, saved: Option<&Saved>, stop: &Sto
         client.collected(job.job);
     }
     let retry = || format!("`sealrun logs {:.12}` tries again", job.job);
-    printed.map_err(|error| undelivered(job, error, "its output is not all printed", retry()))
+    printed.map_err(|error| undelivered(job, error, "its output is not all printed", retry()))?;
+    Ok(is_read)
 }
 
 /// Trying again is advised only if it can help.
@@ -176,11 +180,14 @@ fn undelivered(job: &Job, error: anyhow::Error, problem: &str, retry: String) ->
 
 /// Prints a job as JSON. If that holds its whole result, it has been handed over. That collects
 /// only a small one: a repeat of the command would empty the file that a large one was sent to.
-pub fn print_json(client: &Client, job: &Job, line: &impl Serialize) -> Result<()> {
-    if output::deliver(text::json(line)?)? && job.is_whole() {
+///
+/// Returns whether a reader took any of it.
+pub fn print_json(client: &Client, job: &Job, line: &impl Serialize) -> Result<bool> {
+    let taken = output::deliver(text::json(line)?)?;
+    if taken == Taken::All && job.is_whole() {
         client.collected(job.job);
     }
-    Ok(())
+    Ok(taken > Taken::Nothing)
 }
 
 /// Empty fields must not pass for an empty result.

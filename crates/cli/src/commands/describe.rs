@@ -36,6 +36,11 @@ pub fn is_left(job: &Job) -> bool {
     }
 }
 
+/// Whether its user cancelled it, and the worker refused it instead.
+pub fn is_withdrawn(job: &Job) -> bool {
+    job.state == JobState::Refused && job.cancel_requested && job.task.is_some()
+}
+
 /// Whether the reagent may have been used. "Never will" is the permission to use it elsewhere.
 pub fn started(job: &Job) -> String {
     if let Some(other) = &job.other_worker {
@@ -90,6 +95,9 @@ pub fn next_step(job: &Job) -> Option<String> {
         ),
         JobState::Accepted | JobState::Running => {
             format!("it carries on without you; `sealrun wait {id}` collects it")
+        }
+        JobState::Refused if is_withdrawn(job) => {
+            "you cancelled it, so a repeat does not send it again; to run it after all, add --again".into()
         }
         JobState::Refused if job.reason == Some(Reason::Expired) => {
             "repeat the command, which goes on from any input that was uploaded; --ttl gives it \

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use sealrun_client::{Client, Error, Job, JobState, Saved, Spec};
+use sealrun_client::{Client, Error, Given, Job, JobState, Saved, Spec};
 use sealrun_protocol::job::Params;
 use sealrun_protocol::{JobId, Now};
 
@@ -99,7 +99,7 @@ pub async fn run(
     let stop = to.limit.start(client)?;
     let (began, keyed) = (Now::system().wall_ms, request.key.is_some());
     let leaves = request.leave;
-    let id = send(client, request, &stop).await?;
+    let id = send(client, request, to.out.clone(), &stop).await?;
     if leaves {
         follow(client, id, client.leave(id), &stop).await?;
     }
@@ -134,7 +134,7 @@ pub async fn submit(
 ) -> Result<ExitCode> {
     let stop = limit.start(client)?;
     let leaves = request.leave;
-    let id = send(client, request, &stop).await?;
+    let id = send(client, request, None, &stop).await?;
     let goal = async { if leaves { client.leave(id).await } else { client.accepted(id).await } };
     let job = follow(client, id, goal, &stop).await?;
     format.print(&job, || job.job.to_string())?;
@@ -150,7 +150,9 @@ pub async fn submit(
 pub async fn status(client: &Client, job: Reference, format: Format) -> Result<ExitCode> {
     let job = client.status(client.resolve(&job.job).await?).await?;
     collect::warn_if_unlisted(&job);
-    format.print(&job, || describe::sheet(&job))?;
+    if format.deliver(&job, || describe::sheet(&job))? {
+        client.given(&job, Given::End);
+    }
     Ok(if job.state.is_over() { exit_code(&job) } else { ExitCode::SUCCESS })
 }
 
@@ -166,7 +168,9 @@ pub async fn cancel(
     if job.outcome_digest.is_some() && job.state != JobState::Cancelled {
         output::note("the job had ended before the cancel reached it");
     }
-    format.confirm(&job, describe::verdict(&job))?;
+    if format.tell(&job, describe::verdict(&job))? {
+        client.given(&job, Given::Output);
+    }
     Ok(exit_code(&job))
 }
 
@@ -190,13 +194,15 @@ pub async fn fetch(
     let id = find(client, &job, &stop).await?;
     let _head_start = client.head_start(id, &out);
     let mut job = follow(client, id, client.outcome(id), &stop).await?;
-    if collect::has_result(&job) {
+    let message = if collect::has_result(&job) {
         save(client, &mut job, &out, &stop).await?;
         output::note(format_args!("verified and saved in {}", out.display()));
-        format.confirm(&job, describe::headline(&job))?;
-        client.seen(job.job);
+        describe::headline(&job)
     } else {
-        format.confirm(&job, describe::verdict(&job))?;
+        describe::verdict(&job)
+    };
+    if format.tell(&job, message)? {
+        client.given(&job, Given::Files);
     }
     Ok(exit_code(&job))
 }
@@ -249,7 +255,7 @@ pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result
     if jobs.is_empty() {
         output::note("no request of this home is waiting to be sent");
     }
-    format.print(&jobs, || table(&jobs, 12))?;
+    show(client, &jobs, Given::Output, format)?;
     let is_done = |job: &Job| {
         if job.cancel_requested { job.outcome_digest.is_some() } else { is_accepted(job) }
     };
@@ -267,7 +273,14 @@ pub async fn list(client: &Client, limit: usize, open: bool, format: Format) -> 
         output::note("open jobs are shown as last heard of; `sealrun status JOB` asks the worker");
     }
     describe::unsent(&jobs).into_iter().for_each(output::note);
-    format.print(&jobs, || table(&jobs, 12))
+    show(client, &jobs, Given::End, format)
+}
+
+fn show(client: &Client, jobs: &[Job], given: Given, format: Format) -> Result<()> {
+    if format.deliver(&jobs, || table(jobs, 12))? {
+        jobs.iter().for_each(|job| client.given(job, given));
+    }
+    Ok(())
 }
 
 pub(super) fn table(jobs: &[Job], id_digits: usize) -> String {
@@ -335,7 +348,12 @@ async fn find(client: &Client, Reference { job }: &Reference, stop: &Stop) -> Re
     Ok(found.ok_or_else(|| failure::coded("stopped", anyhow!("stopped by a signal")))??)
 }
 
-async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
+async fn send(
+    client: &Client,
+    request: Request,
+    out: Option<PathBuf>,
+    stop: &Stop,
+) -> Result<JobId> {
     let readers = request.sharing.readers();
     let Request { worker, task, key, ttl, again, leave, .. } = request;
     let mut params = Params::new();
@@ -346,7 +364,8 @@ async fn send(client: &Client, request: Request, stop: &Stop) -> Result<JobId> {
             return Err(failure::coded("usage", twice));
         }
     }
-    let spec = Spec { worker, task, params, key, readers, ttl, again, leave, ..Spec::default() };
+    let spec =
+        Spec { worker, task, params, out, key, readers, ttl, again, leave, ..Spec::default() };
     let Some(saved) = stop.unless_interrupted(client.submit(spec)).await else {
         let why = "stopped while preparing the request. It may run only if `sealrun jobs` lists it";
         return Err(failure::coded("stopped", anyhow!(why)));
@@ -365,8 +384,7 @@ async fn finish(
     let end = async {
         match to.out {
             Some(_) => client.outcome(id).await,
-            // If its output cannot be printed, a repeat is meant to try that again.
-            None => client.wait_unseen(id).await,
+            None => client.wait(id).await,
         }
     };
     let mut job = follow(client, id, end, stop).await?;
@@ -375,19 +393,21 @@ async fn finish(
         saved = Some(save(client, &mut job, dir, stop).await?);
     }
     collect::warn_if_unlisted(&job);
-    match format {
-        Format::Json if saved.is_some() => output::json(&job)?,
-        Format::Json => collect::print_json(client, &job, &job)?,
+    let is_read = match format {
+        Format::Json if saved.is_some() => Some(format.deliver(&job, String::new)?),
+        Format::Json => Some(collect::print_json(client, &job, &job)?),
         Format::Text if collect::has_output(&job) => {
-            collect::print(client, &job, saved.as_ref(), stop).await?;
+            collect::print(client, &job, saved.as_ref(), stop).await?
         }
-        Format::Text if job.is_whole() => client.collected(job.job),
-        Format::Text => {}
+        Format::Text => {
+            job.is_whole().then(|| client.collected(job.job));
+            None
+        }
+    };
+    let is_told = output::tell(describe::verdict(&job));
+    if is_read.unwrap_or(is_told) {
+        client.given(&job, if saved.is_some() { Given::Files } else { Given::Output });
     }
-    if job.state.is_over() {
-        client.seen(job.job);
-    }
-    output::note(describe::verdict(&job));
     if saved.is_none() && !job.files.is_empty() {
         let files = describe::some_of(&job.files);
         output::note(format_args!("  `sealrun fetch {:.12} --out DIR` saves {files}", job.job));

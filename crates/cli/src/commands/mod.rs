@@ -64,7 +64,8 @@ async fn perform<T>(
     sealrun_storage::never_wait_for_threads();
     let usual = Options::default();
     let patience = time_limit.map_or(usual.patience, |it| it.clamp(LEAST_PATIENCE, usual.patience));
-    let options = Options { time_limit, patience, card_max_age: CARD_MAX_AGE, ..usual };
+    let options =
+        Options { time_limit, patience, card_max_age: CARD_MAX_AGE, says_given: true, ..usual };
     let client = open(Home::open(&Home::default_dir()?)?, options).await?;
     let result = match command(&client).await {
         Err(error) => match failure::cause(&error).and_then(Error::job) {

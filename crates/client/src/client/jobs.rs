@@ -3,7 +3,7 @@
 use super::{Client, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
-    core::{Core, Entry, Fact, Hint, Record},
+    core::{Core, Entry, Fact, Given, Hint, Record},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use sealrun_protocol::{
@@ -88,31 +88,34 @@ impl Client {
         self.look_elsewhere(job.ok_or_else(|| Error::NoSuchJob(id.to_string()))?).await
     }
 
-    /// The caller is being given this view. If it shows the end, the same work may be submitted anew.
-    pub(super) fn note_seen(&self, job: &Job) {
-        if job.state.is_over() {
-            self.seen(job.job);
+    /// A call is returning this much of the job.
+    pub(super) fn note_returned(&self, job: &Job, given: Given) {
+        if !self.0.options.says_given {
+            self.given(job, given);
         }
     }
 
-    /// As [`Self::note_seen`], unless a call has yet to save the result. A repeat is then most
-    /// likely meant to try that again.
-    fn note_glance(&self, job: &Job) {
-        if !job.has_result() || self.state().core.book().job(job.job).is_none_or(|it| !it.unsaved) {
-            self.note_seen(job);
+    /// The user has been given this much of the job. If it shows the end, and is what they asked
+    /// for, the same work may be submitted anew. See [`Options::says_given`](super::Options::says_given).
+    pub fn given(&self, job: &Job, given: Given) {
+        if job.state.is_over() && job.key.is_none() {
+            self.note_given(job.job, given);
         }
     }
 
-    /// The user has been given this job's end, so the same work may be submitted anew. Only
-    /// [`Updates::unseen`](super::Updates::unseen) leaves it to the caller to say this.
+    /// The user has been given an end from [`Updates::unseen`](super::Updates::unseen).
     pub fn seen(&self, job: JobId) {
+        self.note_given(job, Given::Output);
+    }
+
+    fn note_given(&self, job: JobId, given: Given) {
         let mut is_in_book = true;
         self.note(|core| {
             is_in_book = core.book().job(job).is_some();
-            core.note_seen(job)
+            core.note_given(job, given)
         });
         if !is_in_book {
-            self.seen_in_history(job);
+            self.seen_in_history(job, given);
         }
     }
 
@@ -140,7 +143,7 @@ impl Client {
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
         let jobs = self.look(move |transaction| transaction.list(limit)).await?;
-        jobs.iter().for_each(|job| self.note_glance(job));
+        jobs.iter().for_each(|job| self.note_returned(job, Given::End));
         Ok(jobs)
     }
 
@@ -155,7 +158,7 @@ impl Client {
         }
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
         self.briefly_unless(self.describe_result(&mut job), |_| false).await;
-        self.note_glance(&job);
+        self.note_returned(&job, Given::End);
         Ok(job)
     }
 

@@ -71,6 +71,8 @@ pub struct Options {
     /// As for [`Client::within`], from the opening on.
     pub time_limit: Option<Duration>,
     pub observer: Option<Arc<dyn Observer>>,
+    /// For a caller whose user may not get what a call returns: it calls [`Client::given`] itself.
+    pub says_given: bool,
 }
 
 /// `store` is locked before `state`.
@@ -211,6 +213,6 @@ impl Drop for Shared {
 impl Default for Options {
     fn default() -> Self {
         let (patience, card_max_age) = (Duration::from_secs(10), Duration::ZERO);
-        Self { patience, card_max_age, time_limit: None, observer: None }
+        Self { patience, card_max_age, time_limit: None, observer: None, says_given: false }
     }
 }

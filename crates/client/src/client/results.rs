@@ -2,8 +2,8 @@
 
 use super::{Client, State, updates::Goal};
 use crate::{
-    Error, Job, Progress, Result, Saved, core::Entry, error::At, job::MAX_TEXT_BYTES, listing,
-    transfers::Sources,
+    Error, Given, Job, Progress, Result, Saved, core::Entry, error::At, job::MAX_TEXT_BYTES,
+    listing, transfers::Sources,
 };
 use sealrun_archive::Inline;
 use sealrun_protocol::{
@@ -26,16 +26,6 @@ impl Client {
         &self,
         id: JobId,
         dir: &Path,
-        progress: impl FnMut(Progress) + Send,
-    ) -> Result<Saved> {
-        self.fetch_unseen(id, dir, progress).await.inspect(|_| self.seen(id))
-    }
-
-    /// Like [`Client::fetch`], for a caller who has more to do before it calls [`Client::seen`].
-    pub async fn fetch_unseen(
-        &self,
-        id: JobId,
-        dir: &Path,
         mut progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         let job = self.over(id).await?;
@@ -53,6 +43,7 @@ impl Client {
             on_thread(move || names.sync(&dir).at(&dir)).await?;
         }
         self.saved(job.job);
+        self.note_returned(&job, Given::Files);
         Ok(saved)
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Client, State, store::listed};
 use crate::{
-    Error, Job, Result,
+    Error, Given, Job, Result,
     core::{Book, Entry, Handed},
 };
 use futures_util::future::join_all;
@@ -56,10 +56,10 @@ impl Client {
     }
 
     /// The outbox has rolled since the job ended, and nothing was following it.
-    pub(super) fn seen_in_history(&self, job: JobId) {
+    pub(super) fn seen_in_history(&self, job: JobId, given: Given) {
         let mut state = self.state();
         state.has_collected = true;
-        state.seen.push(job);
+        state.seen.push((job, given));
         if state.seen.len() == 1 {
             let client = self.within(None);
             self.0.runtime.spawn(async move { client.collect_handed().await });
@@ -78,7 +78,7 @@ impl Client {
     /// Gives up an ended job's result, at the worker and its mirrors. Its key stays spent.
     pub async fn delete(&self, id: JobId) -> Result<Job> {
         let job = self.over(id).await?;
-        self.note_seen(&job);
+        self.given(&job, Given::Files);
         if job.outcome_digest.is_none() {
             return Err(Error::NoResult(job.job));
         } else if job.deleted {

@@ -25,7 +25,7 @@ pub struct State {
     /// Results that the user has been given, and that wait for a turn at the outbox.
     pub handed: Vec<(JobId, Handed)>,
     /// Jobs whose ends the user has been given, after they had left the book. They wait likewise.
-    pub seen: Vec<JobId>,
+    pub seen: Vec<(JobId, crate::Given)>,
     pub has_collected: bool,
     /// Each belongs to a caller who is waiting for the outbox.
     pub(super) submissions: VecDeque<Submission>,

@@ -38,6 +38,8 @@ pub struct Spec {
     pub params: Params,
     /// What such paths are relative to, in place of the current folder.
     pub dir: Option<PathBuf>,
+    /// Where the result is to be saved. That must not change the inputs, or a repeat would be other work.
+    pub out: Option<PathBuf>,
     /// Submitting the same key again leads to the same job, from any machine.
     pub key: Option<String>,
     /// Who else may read the job. `None` leaves that to the task.
@@ -318,7 +320,7 @@ impl Client {
     }
 
     pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {
-        let Spec { task, mut params, dir, key, readers, ttl, again, leave, intent, .. } = spec;
+        let Spec { task, mut params, dir, out, key, readers, ttl, again, leave, intent, .. } = spec;
         let (mut files, mut urls) = (BTreeMap::new(), Urls::new());
         let of_kind = |kind| self.state().core.params_of_kind(worker, &task, kind);
         for name in of_kind("int") {
@@ -338,6 +340,7 @@ impl Client {
                 continue;
             }
             let path = dir.as_deref().unwrap_or(Path::new("")).join(&*value);
+            out.iter().try_for_each(|out| Inputs::check_outside(out, &path))?;
             *value = Inputs::value(&name, &path);
             files.insert(name, path);
         }

@@ -1,7 +1,7 @@
 //! Waiting for jobs to change.
 
 use super::Client;
-use crate::{Error, Job, JobState, Result};
+use crate::{Error, Given, Job, JobState, Result};
 use sealrun_protocol::JobId;
 use std::{
     collections::{HashMap, HashSet},
@@ -134,7 +134,7 @@ impl Client {
         let updates = Updates {
             client: self.clone(),
             goal,
-            is_seen: true,
+            is_seen: !self.0.options.says_given,
             remaining,
             changed,
             finished: Vec::new(),
@@ -164,7 +164,9 @@ impl Client {
         }
         // The call may be cut short before the end.
         if goal == Goal::Outcome {
-            self.note(|core| ids.iter().filter(|id| core.note_unsaved(**id)).count() > 0);
+            self.note(|core| {
+                ids.iter().filter(|id| core.note_wanted(**id, Given::Files)).count() > 0
+            });
         }
         Ok(updates)
     }
@@ -180,13 +182,13 @@ impl Updates {
     /// Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Job>> {
         let next = self.next_view().await?;
-        // Until a result is saved or passed on, a repeated command is most likely meant to resume that.
         match (&next, self.goal) {
-            (Ok(job), goal) if job.has_result() && (goal == Goal::Outcome || !self.is_seen) => {
-                self.client.note(|core| core.note_unsaved(job.job));
-            }
             (Ok(job), Goal::Outcome | Goal::Described) if self.is_seen => {
-                self.client.note_seen(job);
+                self.client.given(job, Given::Output);
+            }
+            // Until it is passed on, a repeated command is most likely meant to try that again.
+            (Ok(job), Goal::Described) if job.has_result() => {
+                self.client.note(|core| core.note_wanted(job.job, Given::Output));
             }
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! All that a client knows: a pure function of the records that it has applied.
 
 use super::{
-    Entry, Fact, Held, Hint, Record, Said,
+    Entry, Fact, Given, Held, Hint, Record, Said,
     record::{filing_tags, likeness_tag, stem_tag, work_tag},
 };
 use sealrun_protocol::{
@@ -332,8 +332,8 @@ impl Book {
             Fact::Request { signed, made_ms, intent } => {
                 let Some(entry) = self.add_request(job, signed) else { return };
                 (entry.made_ms, entry.intent) = (Some(made_ms), intent);
-                let order = entry.order;
-                self.tagged.extend(intent.map(|tag| (tag, order, job)));
+                let (order, tag) = (entry.order, intent.or_else(|| entry.rival_tag()));
+                self.tagged.extend(tag.map(|tag| (tag, order, job)));
             }
             Fact::Found(worker, key) => drop(self.entry(job, worker, key)),
             Fact::Body(signed) => drop(self.add_request(job, signed)),
@@ -370,8 +370,13 @@ impl Book {
                 self.set(job, |entry| _ = entry.items.insert(id));
                 self.tagged.extend(self.job(job).map(|entry| (id, entry.order, job)));
             }
-            Fact::Unsaved => self.set(job, |entry| entry.unsaved = true),
-            Fact::Seen => self.set(job, |entry| entry.seen = true),
+            Fact::Unprinted => self.set(job, |it| it.wanted = it.wanted.max(Given::Output)),
+            Fact::Unsaved => self.set(job, |entry| entry.wanted = Given::Files),
+            Fact::Seen => {
+                let row = self.job(job).and_then(|it| Some((it.rival_tag()?, it.order, job)));
+                row.inspect(|row| _ = self.tagged.remove(row));
+                self.set(job, |entry| entry.seen = true);
+            }
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

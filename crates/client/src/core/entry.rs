@@ -1,6 +1,6 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Abridged, Fact, Held, NotLeft, Stored, left::Standing};
+use super::{Abridged, Fact, Given, Held, NotLeft, Stored, left::Standing};
 use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
@@ -39,8 +39,8 @@ pub struct Entry {
     pub(super) items: BTreeSet<Hash>,
     pub(super) unseen: Option<Hash>,
     pub(super) seen: bool,
-    /// See [`Fact::Unsaved`].
-    pub unsaved: bool,
+    /// The most that its user has asked for.
+    pub(super) wanted: Given,
     /// What this process knows of those two. It is not saved.
     pub(super) leaving: Standing,
     /// See [`Fact::Repeats`].
@@ -193,6 +193,11 @@ impl Entry {
         )
     }
 
+    /// Whether its user cancelled it, and the worker refused it instead, which spends no key.
+    pub fn is_withdrawn(&self) -> bool {
+        self.cancel && self.task().is_some() && matches!(self.verdict(), Some(Verdict::Refused(..)))
+    }
+
     /// Whether saving the statement would add anything.
     pub(super) fn is_news(&self, statement: &Statement, signed: &Held) -> bool {
         self.fit(statement, signed) != Fit::Stale
@@ -250,9 +255,9 @@ impl Entry {
             (self.left, Fact::Left),
             (self.cancel_left, Fact::CancelLeft),
             (self.seen, Fact::Seen),
-            (self.unsaved, Fact::Unsaved),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
+        facts.extend(self.wanted.wish());
         facts.extend(self.items.iter().copied().map(Fact::Item));
         facts.extend(self.saved_on.map(|(day, digest)| Fact::SavedOn(day, digest)));
         facts.extend(self.repeats.map(Fact::Repeats));

@@ -49,6 +49,7 @@ pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
+pub use seen::Given;
 
 use backlog::Backlog;
 use peer::{Peer, Query};

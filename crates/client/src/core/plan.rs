@@ -165,7 +165,7 @@ impl Core {
     pub fn plan(&mut self, drafts: Vec<Draft>, now: Now) -> Result<Plan, (usize, PlanError)> {
         let (mut jobs, mut bodies, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
         let (mut planned, mut consumers) = (BTreeMap::new(), Consumers::default());
-        let reagents = self.reagents(&drafts);
+        let (reagents, mut outdone) = (self.reagents(&drafts), Vec::new());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
             let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
@@ -232,7 +232,13 @@ impl Core {
                 return Err(fail(PlanError::TooLarge));
             }
             let job = Request::id_of(&body);
-            planned.insert(name.unwrap_or(work), job);
+            let earlier = planned.insert(name.unwrap_or(work), job);
+            // So at most one job of a piece of work waits to be seen, and history can find it.
+            match earlier {
+                _ if name.is_some() => {}
+                Some(earlier) => outdone.push(earlier),
+                None => outdone.extend(self.book.rivals(work)),
+            }
             jobs.push(job);
             bodies.push(body);
             fresh.push((job, intent.filter(|_| !keyed), request.action == Action::CancelKey));
@@ -244,6 +250,7 @@ impl Core {
             records.push(Record::Job(job, Fact::Request { signed, made_ms: now.wall_ms, intent }));
             records.extend(cancels.then_some(Record::Job(job, Fact::Cancel)));
         }
+        records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
         Ok(Plan { jobs, records })
     }
 
@@ -275,13 +282,15 @@ impl Core {
         Ok(())
     }
 
-    /// An open or unseen job with this tag stops the draft, and so must be in the book before it is planned.
+    /// An open or unseen job with this tag stops the draft or gives way to it, and so must be in the book
+    /// before it is planned.
     pub fn rival_tag(&mut self, draft: &Draft) -> Option<Hash> {
-        let is_named = draft.key.is_some() || draft.intent.is_some() || draft.again;
+        let is_named = draft.key.is_some() || draft.intent.is_some();
         Some(work_tag(&self.undated((!is_named).then(|| draft.clone())?).ok()?))
     }
 
-    /// The job that a key or an intent already stands for. One that was turned away never ran.
+    /// The job that a key or an intent already stands for. One that was turned away never ran, and
+    /// gives way unless its user had cancelled it.
     fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
         let jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
         let is_own = |entry: &Entry| entry.request.as_ref().is_none_or(|it| self.is_own(&it.0));
@@ -290,7 +299,10 @@ impl Core {
             // One that was only read here may be a colleague's.
             false => !(keyed && again) && (entry.made_ms.is_some() || is_own(entry)),
         };
-        jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
+        let age = |(_, entry): &(JobId, &Entry)| self.book.age_rank(entry);
+        let newest = || self.book.tagged(name).filter(serves).max_by_key(age);
+        let withdrawn = || newest().filter(|(_, entry)| entry.is_withdrawn());
+        jobs.filter(serves).max_by_key(age).or_else(withdrawn).map(|(job, _)| job)
     }
 
     /// Whether a request will never be accepted, and has no answer that speaks for its key.

@@ -100,12 +100,15 @@ pub enum Fact {
     /// same work is taken for a repeat.
     #[n(43)]
     Unseen(#[n(0)] Hash),
-    /// A call has given its end to the user.
+    /// Its user has been given what they asked for, or has said that another run takes its place.
     #[n(44)]
     Seen,
-    /// A call was about to save its result, so a mere look at its end does not make it seen.
+    /// A call was about to save its result, so nothing less makes it seen.
     #[n(45)]
     Unsaved,
+    /// A call was about to pass on its output, so a mere look at its end does not make it seen.
+    #[n(50)]
+    Unprinted,
     /// This home has made the left item with this ID, for this job and perhaps others.
     #[n(46)]
     Item(#[n(0)] Hash),

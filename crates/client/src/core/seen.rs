@@ -1,29 +1,48 @@
-//! A job with no key stops an identical one until its user has been given its end.
+//! A job with no key stops an identical one until its user has been given what they asked for.
 //!
 //! That the home has the outcome is not enough: it may have come after the caller had given up, or
 //! before a download that broke.
 
-use super::{Book, Core, Entry, Fact, Record, work_tag};
+use super::{Book, Core, Entry, Fact, Hint, Record, work_tag};
 use sealrun_protocol::{Hash, JobId, job::Verdict};
 
+/// How much of a job has reached its user. Each stands in for those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Given {
+    /// That it is over, as a list or a status shows.
+    #[default]
+    End,
+    /// What a wait returns or prints.
+    Output,
+    /// Its whole result, saved in a folder or given up.
+    Files,
+}
+
 impl Core {
-    /// Returns whether that is news.
-    pub fn note_seen(&mut self, job: JobId) -> bool {
-        let is_news = self.book.job(job).is_some_and(Entry::is_unseen);
+    /// Only this decides that a user has seen a job. Returns whether that is news.
+    pub fn note_given(&mut self, job: JobId, given: Given) -> bool {
+        let is_news = self.book.job(job).is_some_and(|it| it.is_seen_by(given));
         if is_news {
             self.save(Record::Job(job, Fact::Seen));
         }
         is_news
     }
 
-    /// Its user has asked for the result in a folder. Returns whether that is news.
-    pub fn note_unsaved(&mut self, job: JobId) -> bool {
-        let will_stop = |it: &Entry| it.is_unseen() || it.is_nameless() && it.is_open();
-        let is_news = self.book.job(job).is_some_and(|it| will_stop(it) && !it.unsaved);
-        if is_news {
-            self.save(Record::Job(job, Fact::Unsaved));
+    /// Its user has asked for this much of it. Returns whether that is news.
+    pub fn note_wanted(&mut self, job: JobId, wanted: Given) -> bool {
+        let is_news = self.book.job(job).is_some_and(|it| it.is_rival() && it.wanted < wanted);
+        wanted.wish().filter(|_| is_news).map(|fact| self.save(Record::Job(job, fact))).is_some()
+    }
+}
+
+impl Given {
+    /// What says that this much is wanted.
+    pub(super) fn wish(self) -> Option<Fact> {
+        match self {
+            Self::End => None,
+            Self::Output => Some(Fact::Unprinted),
+            Self::Files => Some(Fact::Unsaved),
         }
-        is_news
     }
 }
 
@@ -31,16 +50,12 @@ impl Book {
     /// The job of which a request for this work, with no key, would be a repeat.
     pub(super) fn repeated_by(&self, work: Hash) -> Option<JobId> {
         let open = self.tagged(work).find(|(_, entry)| entry.is_open());
-        let (last, newest) = self.tagged(work).max_by_key(|(_, entry)| self.age_rank(entry))?;
-        // The home's clock may have been set back, so one that the worker got after that ended counts too.
-        let ended_ms = newest.last_word.as_ref().map(|it| it.statement.time_ms);
-        let is_later = |entry: &Entry| {
-            let first = entry.receipt.as_ref().or(entry.last_word.as_ref());
-            first.zip(ended_ms).is_some_and(|(first, ms)| first.statement.time_ms > ms)
-        };
-        let unseen =
-            || self.tagged(work).find(|(job, it)| it.is_unseen() && (*job == last || is_later(it)));
-        open.or_else(unseen).map(|(job, _)| job)
+        open.map(|(job, _)| job).or_else(|| self.rivals(work).next())
+    }
+
+    /// The jobs whose place a second run of this work takes.
+    pub(super) fn rivals(&self, work: Hash) -> impl Iterator<Item = JobId> {
+        self.tagged(rival_tag(work)).filter(|(_, entry)| entry.is_rival()).map(|(job, _)| job)
     }
 }
 
@@ -49,15 +64,40 @@ impl Entry {
     pub(super) fn fact_before(&self, verdict: &Verdict) -> Option<Fact> {
         let may_have_run = matches!(verdict, Verdict::Ended(_) | Verdict::Unknown(_));
         let (request, _) = self.request.as_ref()?;
-        (self.is_nameless() && may_have_run && self.is_open())
+        (self.is_nameless() && may_have_run && self.is_open() && !self.seen)
             .then(|| Fact::Unseen(work_tag(request)))
+    }
+
+    /// What the book finds it by until it is seen, so that many replicates need no search of them all.
+    pub(super) fn rival_tag(&self) -> Option<Hash> {
+        let (request, _) = self.request.as_ref().filter(|_| self.is_nameless() && !self.seen)?;
+        Some(rival_tag(work_tag(request)))
+    }
+
+    pub(crate) fn is_seen_by(&self, given: Given) -> bool {
+        self.is_unseen() && (given >= self.wanted || !self.has_result())
+    }
+
+    fn has_result(&self) -> bool {
+        let is_inline = self.last_word.as_ref().is_some_and(|said| said.inline_bytes > 0);
+        let is_gone = self.deleted || self.dropped.is_some() || self.hint == Some(Hint::Missing);
+        (is_inline || self.blob().is_some()) && !is_gone
     }
 
     fn is_nameless(&self) -> bool {
         self.made_ms.is_some() && self.key.is_none() && self.intent.is_none()
     }
 
-    pub(crate) fn is_unseen(&self) -> bool {
+    /// Whether its end will stop a repeat, or does.
+    fn is_rival(&self) -> bool {
+        self.is_unseen() || self.is_nameless() && self.is_open() && !self.seen
+    }
+
+    fn is_unseen(&self) -> bool {
         self.unseen.is_some() && !self.seen
     }
+}
+
+fn rival_tag(work: Hash) -> Hash {
+    Hash::labelled("sealrun/1/client/rival", &[&work.0])
 }

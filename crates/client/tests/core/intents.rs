@@ -2,7 +2,7 @@
 
 use crate::pair::{Pair, ended};
 use sealrun_client::{
-    JobState, PlanError,
+    Given, JobState, PlanError,
     core::{Draft, Fact, Record},
 };
 use sealrun_protocol::{
@@ -28,7 +28,7 @@ fn an_identical_request_is_stopped_until_the_end_of_the_last_was_seen() {
     pair.run(1);
     pair.restart_client();
     assert_eq!(pair.submit(vec![pair.draft(0)]), Err(PlanError::AlreadyOpen(second)));
-    assert!(pair.core.note_seen(second));
+    assert!(pair.core.note_given(second, Given::End));
     pair.run(1);
     pair.restart_client();
     let third = pair.submit_many(1)[0];

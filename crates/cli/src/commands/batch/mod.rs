@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_client::{
     Client, Error, JobState, Rehearsal, Spec, Work, Worker, core::MAX_HELD_BYTES,
 };
@@ -36,6 +36,7 @@ use send::Row;
 
 /// How many problems, or skipped rows, are listed.
 const SHOWN: usize = 50;
+const NOTED_AT_ONCE: usize = 256;
 
 #[derive(Args)]
 pub struct Batch {
@@ -130,9 +131,14 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let mut report = Report::new(&jobs, args.out.as_deref(), args.leave);
     let sent = Vec::from_iter(at_once.into_iter().zip(ids));
     sent_rows.add(&sent);
-    let later = send::in_turn(client, &sent, later);
+    // Rows that are ready together share one file.
+    let later = send::in_turn(client, &sent, later).ready_chunks(NOTED_AT_ONCE).flat_map(|rows| {
+        sent_rows.add(&Vec::from_iter(
+            rows.iter().filter_map(|(at, id)| Some((*at, *id.as_ref().ok()?))),
+        ));
+        stream::iter(rows)
+    });
     let followed = report.follow(client, sent, later, &stop).await;
-    sent_rows.add(&report.sent);
     let resume =
         if is_new_series { "the same command without --again" } else { "the same command" };
     followed.with_context(|| format!("the sheet's jobs may have started; {resume} resumes"))?;
@@ -263,6 +269,7 @@ impl Batch {
             task: job.task.clone(),
             params: job.params.clone(),
             dir: Some(self.dir().into()),
+            out: self.out.clone(),
             key: job.key.clone(),
             readers: self.sharing.readers(),
             ttl: self.ttl,

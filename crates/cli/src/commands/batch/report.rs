@@ -20,6 +20,7 @@ use tokio::time::sleep;
 use super::save::{Collected, Saver};
 use super::send::Sent;
 use crate::commands::{collect, describe};
+use crate::output::Format;
 use crate::stop::Stop;
 use crate::{failure, output};
 
@@ -33,9 +34,7 @@ pub struct Report<'a> {
     rows: &'a [sheet::Job],
     /// The indexes of the rows that have no job yet.
     unsent: BTreeSet<usize>,
-    /// The others, with their jobs.
-    pub sent: Vec<(usize, JobId)>,
-    /// Those of the rows that are not printed yet. Rows that repeat a key share a job.
+    /// Those of the other rows that are not printed yet. Rows that repeat a key share a job.
     followed: HashMap<JobId, Vec<usize>>,
     out: Option<&'a Path>,
     /// A row is printed once it is accepted or left, and not at its end.
@@ -51,6 +50,10 @@ pub struct Report<'a> {
     /// Whether a job that is not over needs nothing more from this machine.
     handed_over: bool,
     expired: bool,
+    /// Whether a row was cancelled, and refused before that could take effect.
+    withdrawn: bool,
+    /// Whether a reader took any line of a job.
+    is_read: bool,
     /// Whether a row could not be sent, or its result saved.
     failed: bool,
 }
@@ -65,7 +68,6 @@ impl<'a> Report<'a> {
         Self {
             rows,
             unsent: (0..rows.len()).collect(),
-            sent: Vec::new(),
             followed: HashMap::new(),
             out,
             leaves,
@@ -77,6 +79,8 @@ impl<'a> Report<'a> {
             worst: 0,
             open: false,
             expired: false,
+            withdrawn: false,
+            is_read: false,
             failed: false,
         }
     }
@@ -153,6 +157,9 @@ impl<'a> Report<'a> {
                  was uploaded. A longer --ttl gives them more time"
             ));
         }
+        if self.withdrawn {
+            lines.push("refused rows that you had cancelled are not sent again; to run one after all, run it alone with --again".into());
+        }
         if self.open {
             lines.push(format!("jobs that are not over may still run; {resume} resumes"));
         }
@@ -167,7 +174,7 @@ impl<'a> Report<'a> {
 
     /// Whether a repeat of the command must find the same jobs.
     pub fn is_open(&self) -> bool {
-        self.open || self.leaves
+        self.open || self.leaves || !(self.is_read || self.counted.is_empty())
     }
 
     /// Whether a row is unsent or unsaved, so that its user will want to repeat the command.
@@ -186,7 +193,6 @@ impl<'a> Report<'a> {
     /// Returns the endings of those jobs that were not followed already.
     async fn add(&mut self, client: &Client, sent: Vec<(usize, JobId)>) -> Result<Endings> {
         let mut new = Vec::new();
-        self.sent.extend(&sent);
         for (index, id) in sent {
             self.unsent.remove(&index);
             let sharing = self.followed.entry(id).or_default();
@@ -238,15 +244,17 @@ impl<'a> Report<'a> {
             && (job.state != JobState::Pending || describe::is_left(&job) && !job.cancel_requested);
         self.handed_over |= is_handed_over;
         self.open |= !job.state.is_over() && !is_handed_over;
-        self.expired |= job.reason == Some(Reason::Expired);
+        self.withdrawn |= describe::is_withdrawn(&job);
+        self.expired |= job.reason == Some(Reason::Expired) && !describe::is_withdrawn(&job);
         self.worst = self.worst.max(if is_handed_over { 0 } else { job.state.exit_code() });
         rows.into_iter().try_for_each(|index| {
             self.count(index, Some(job.job), &mut line);
-            match self.out {
+            self.is_read |= match self.out {
                 // The folder is what was asked for, so only saving it collects the result.
-                Some(_) => output::json(&line),
-                None => collect::print_json(client, &job, &line),
-            }
+                Some(_) => Format::Json.deliver(&line, String::new)?,
+                None => collect::print_json(client, &job, &line)?,
+            };
+            Ok(())
         })
     }
 

@@ -3,7 +3,7 @@
 use super::Transaction;
 use crate::{
     Error, Result,
-    core::{Draft, Entry, Fact, Plan, Record},
+    core::{Draft, Fact, Plan, Record},
 };
 use sealrun_protocol::{Address, JobId, job::Action};
 use std::mem;
@@ -93,14 +93,14 @@ impl Transaction<'_> {
     fn save_seen(&mut self) -> Result<()> {
         let mut jobs = mem::take(&mut self.state().seen);
         // One that cannot be read stays unseen, which only stops a repeat.
-        jobs.retain(|job| {
+        jobs.retain(|(job, given)| {
             self.recall(*job).is_ok()
-                && self.state().core.book().job(*job).is_some_and(Entry::is_unseen)
+                && self.state().core.book().job(*job).is_some_and(|it| it.is_seen_by(*given))
         });
         if jobs.is_empty() {
             return Ok(());
         }
-        self.commit(jobs.into_iter().map(|job| Record::Job(job, Fact::Seen)).collect())
+        self.commit(jobs.into_iter().map(|(job, _)| Record::Job(job, Fact::Seen)).collect())
     }
 
     /// Commits [`super::State::handed`]. Returns whether any worker has yet to hear of a result.

@@ -5,7 +5,7 @@ use crate::{
     story::Story,
     world::{Stop, Who},
 };
-use sealrun_client::core::{Draft, MAX_HELD_BYTES};
+use sealrun_client::core::{Draft, Given, MAX_HELD_BYTES};
 use sealrun_protocol::job::Payload;
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
@@ -138,7 +138,7 @@ fn an_end_that_nobody_saw_stops_a_repeat_even_from_history() -> Result<(), Viola
     }
     let stopped = story.world.command_beside(0, |it| it.plan(vec![draft.clone()]));
     assert_eq!(stopped.err().and_then(|error| error.job()), Some(job));
-    story.world.transact(0, |it| Ok(it.state().core.note_seen(job)));
+    story.world.transact(0, |it| Ok(it.state().core.note_given(job, Given::End)));
     assert!(story.world.command_beside(0, |it| it.plan(vec![draft])).is_ok());
     Ok(())
 }
