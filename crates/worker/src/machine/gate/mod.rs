@@ -82,13 +82,14 @@ impl<D: Disk> Gate<'_, D> {
 
     /// Before its start is recorded.
     fn before_start(&self, job: JobId) -> Option<Obstacle> {
-        let scheduler = &self.worker.scheduler;
+        let Worker { scheduler, config, .. } = self.worker;
         self.of_right(job)
             .or_else(|| self.of_owner())
             .or_else(|| self.of_instrument(scheduler[&job].task()))
             .or_else(|| self.of_clocks(job))
             .or_else(|| self.of_coordinator(job))
             .or_else(|| scheduler.would_overtake(job).then_some(Obstacle::EarlierJob))
+            .or_else(|| scheduler.would_crowd(job, &config.tasks).then_some(Obstacle::TaskSlots))
             .or_else(|| self.of_journal())
             .or_else(|| self.of_spend(job))
     }

@@ -69,6 +69,8 @@ pub enum Obstacle {
     // Other jobs.
     #[error("an earlier job of its user")]
     EarlierJob,
+    #[error("one of its task's slots")]
+    TaskSlots,
     #[error("the task's last result to be stored")]
     LastResult,
     #[error("an earlier result to be stored")]
@@ -145,7 +147,7 @@ impl Obstacle {
     pub fn explain(&self) -> Option<String> {
         match self {
             Self::Commit | Self::LeftCancels | Self::Unpacking | Self::EarlierJob => None,
-            Self::Suspended => None,
+            Self::Suspended | Self::TaskSlots => None,
             // Output that is kept for the owner may be what fills the disk, and it never goes by itself.
             _ if self.lacks_room_on(Storage::Disk) => {
                 Some(format!("{self}; `sealrun worker kept` shows its owner what can go"))

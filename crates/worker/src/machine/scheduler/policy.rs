@@ -50,6 +50,7 @@ impl Scheduler {
             |task| {
                 below_limit(task) && !held(task) && self.fault_of(task).is_none() && may_start(task)
             },
+            |task| limit(task).is_some(),
             fits,
         )?;
         let (active, task) = (&self.jobs[&job], self.jobs[&job].task());
@@ -59,10 +60,17 @@ impl Scheduler {
                 && tasks
                     .get(task)
                     .is_some_and(|it| it.pause_on_interrupt.is_none() && it.slots.is_none())
-                && active.source_bytes.is_none_or(|bytes| bytes <= MAX_AHEAD_INPUT_BYTES)
-                && active.inputs.as_ref().is_none_or(|it| it.size() <= MAX_AHEAD_INPUT_BYTES)
+                && !has_large_inputs(active)
         };
         (self.started.len() < self.slots || may_go_ahead()).then_some(job)
+    }
+
+    /// Whether a job that has a slot would pass its task's own `slots`, which a reload can lower.
+    pub fn would_crowd(&self, job: JobId, tasks: &Tasks) -> bool {
+        let task = self.jobs[&job].task();
+        let started = self.started.keys().map(|job| &self.jobs[job]);
+        let others = started.filter(|it| it.task() == task && !matches!(it.stage, Stage::Staging));
+        tasks.get(task).and_then(|it| it.slots).is_some_and(|most| others.count() >= most as usize)
     }
 
     /// The first queued job of each user and task, or only of this job's.
@@ -173,7 +181,11 @@ impl Scheduler {
         if self.launched > self.slots {
             // A recall leaves the slots idle for a commit once they are free, so it waits as long.
             let patience = SHORT + 2 * times.average;
-            self.wants_recall |= tick >= self.runs.flowed_at().max(self.in_use_since) + patience;
+            // It would also take back a job whose shim still reads its inputs, each time anew.
+            let is_being_read =
+                |it: &Active| it.is_launched() && !it.has_begun && has_large_inputs(it);
+            self.wants_recall |= tick >= self.runs.flowed_at().max(self.in_use_since) + patience
+                && !self.started.keys().any(|job| is_being_read(&self.jobs[job]));
             self.watch_at = Some(tick + SHORT / 2);
             return Vec::new();
         }
@@ -203,4 +215,9 @@ impl Scheduler {
         let started = self.started_by_task.iter().map(|(task, count)| expected(task) * count);
         expected(task) > TINY_RESULT_BYTES && started.sum::<usize>() >= window_left
     }
+}
+
+fn has_large_inputs(job: &Active) -> bool {
+    let own = job.inputs.as_ref().map(|it| it.size());
+    own.max(job.source_bytes) > Some(MAX_AHEAD_INPUT_BYTES)
 }

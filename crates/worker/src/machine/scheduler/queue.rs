@@ -19,6 +19,8 @@ pub struct Queue {
     turns: VecDeque<String>,
     /// Short jobs that the user at the front has had in this turn.
     taken: u32,
+    /// Counts the jobs that come and go.
+    moves: u64,
     /// How many jobs each task has here.
     by_task: BTreeMap<String, usize>,
     len: usize,
@@ -29,6 +31,8 @@ pub struct Queue {
 struct User {
     /// By task, so that a task at its own limit holds up no other.
     tasks: BTreeMap<String, VecDeque<(u64, JobId)>>,
+    /// For each of those, the move since which the user has waited for it.
+    since: BTreeMap<String, u64>,
     bytes: usize,
 }
 
@@ -71,6 +75,10 @@ impl Queue {
             self.turns.push_back(place.user.clone());
             User::default()
         });
+        self.moves += 1;
+        if !user.since.contains_key(&place.task) {
+            user.since.insert(place.task.clone(), self.moves);
+        }
         let jobs = user.tasks.entry(place.task.clone()).or_default();
         jobs.insert(jobs.partition_point(|&(order, _)| order < place.order), (place.order, job));
         user.bytes += place.bytes();
@@ -81,20 +89,27 @@ impl Queue {
 
     /// The next job among the tasks that can start. A user with none of those keeps their place.
     /// A job that does not fit holds up only its user's later jobs of its task.
+    ///
+    /// A task that `is_scarce` has turns of its own, or a user's other jobs would use up theirs.
     pub fn peek(
         &self,
         can_start: impl Fn(&str) -> bool,
+        is_scarce: impl Fn(&str) -> bool,
         fits: impl Fn(JobId) -> bool,
     ) -> Option<JobId> {
         // Or every user would be looked at in vain, again and again.
         self.by_task.keys().find(|task| can_start(task))?;
-        self.turns.iter().find_map(|user| {
-            let tasks = self.users[user].tasks.iter().filter(|(task, _)| can_start(task));
-            tasks
-                .filter_map(|(_, jobs)| jobs.front())
-                .filter(|it| fits(it.1))
-                .min()
-                .map(|&(_, job)| job)
+        let mut firsts = self.turns.iter().map(|user| &self.users[user]).filter_map(|user| {
+            let tasks = user.tasks.iter().filter(|(task, _)| can_start(task));
+            let fronts = tasks.filter_map(|(task, jobs)| Some((*jobs.front()?, task)));
+            let ((_, job), task) = fronts.filter(|((_, job), _)| fits(*job)).min()?;
+            Some((user.since[task], job, task))
+        });
+        let first @ (_, job, task) = firsts.next()?;
+        Some(if is_scarce(task) {
+            firsts.filter(|it| it.2 == task).fold(first, Ord::min).1
+        } else {
+            job
         })
     }
 
@@ -109,6 +124,9 @@ impl Queue {
 
     /// Removes a job that is starting, and passes the turn on.
     pub fn take(&mut self, place: &Place, short: bool) {
+        self.moves += 1;
+        let since = self.users.get_mut(&place.user).and_then(|it| it.since.get_mut(&place.task));
+        since.into_iter().for_each(|since| *since = self.moves);
         self.taken += 1;
         let keeps_turn = short && self.taken < SHORT_JOBS_PER_TURN;
         if !keeps_turn && let Some(index) = self.turns.iter().position(|user| *user == place.user) {
@@ -126,6 +144,7 @@ impl Queue {
         jobs.remove(index);
         if jobs.is_empty() {
             user.tasks.remove(&place.task);
+            user.since.remove(&place.task);
         }
         user.bytes -= place.bytes();
         self.bytes -= place.bytes();
