@@ -21,6 +21,10 @@ const MIN_FILES: usize = 1 << 15;
 const MAX_PERIODS: usize = 8;
 /// A file that is back sooner was only removed to be copied again, as `tar` does.
 const DELETED_AFTER: Duration = Duration::from_secs(1);
+/// What archives and other disks round a file's time down to, in nanoseconds.
+const GRAINS: [u64; 4] = [2_000_000_000, 1_000_000_000, 10_000_000, 1_000_000];
+/// Finer grains, and times that were kept as floating-point numbers, lose less than this.
+const FINE_GRAIN: u64 = 2_000;
 const NANOSECOND: Duration = Duration::from_nanos(1);
 
 /// What happened to a file's name.
@@ -62,6 +66,10 @@ struct History {
     periods: Vec<RangeInclusive<Duration>>,
     /// Versions from before this time have been replaced.
     outdated_before: Duration,
+    /// The length of the version that had that time, if it was seen.
+    newest_bytes: Option<u64>,
+    /// Of the versions that were seen before that one ended.
+    most_bytes: u64,
     /// The version that was last removed had this time, or a later one.
     removed_version: Duration,
     /// The last look before that removal.
@@ -74,6 +82,8 @@ struct History {
     last_state: Option<FileState>,
     /// The longest state of the latest draft.
     peak: Option<FileState>,
+    /// The most bytes that it was ever seen to have.
+    longest: u64,
     /// The latest change, and the time of the look that brought it.
     last_change: Option<(Change, Duration)>,
     /// Whether nothing has happened since `last_state`.
@@ -114,6 +124,12 @@ impl FileState {
             0 => self.modified + Duration::from_secs(1) - NANOSECOND,
             _ => self.modified,
         }
+    }
+
+    fn may_be_rounded_from(&self, time: Duration) -> bool {
+        let fits = |grain: &u64| self.modified.as_nanos().is_multiple_of((*grain).into());
+        time < self.modified
+            + Duration::from_nanos(GRAINS.into_iter().find(fits).unwrap_or(FINE_GRAIN))
     }
 }
 
@@ -192,7 +208,11 @@ impl Rewinds {
 impl History {
     fn handle_change(&mut self, change: Change, period: &RangeInclusive<Duration>) {
         let ended_version = self.version_ended_by(change, *period.start());
-        self.outdated_before = self.outdated_before.max(ended_version.unwrap_or_default());
+        if let Some(time) = ended_version.filter(|it| *it > self.outdated_before) {
+            let seen = self.last_state.filter(|it| it.modified == time);
+            (self.outdated_before, self.newest_bytes) = (time, seen.map(|it| it.bytes));
+            self.most_bytes = self.longest;
+        }
         if let Some(end) = self.deleted_at(*period.start()) {
             // A task may fetch again what it has fetched before, and `rsync -a` dates the folder too.
             let is_fetched = |it: &FileState| it.is_copy() && it.modified >= self.removed_version;
@@ -265,6 +285,7 @@ impl History {
     fn handle_state(&mut self, state: FileState, began: Duration) -> Option<Return> {
         let FileState { bytes, born, modified, .. } = state;
         let is_dated = state.is_dated();
+        self.longest = self.longest.max(bytes);
         self.draft.take_if(|_| is_dated);
         (self.is_seen, self.has_seen_bytes) = (true, true);
         if self.draft.is_some() && self.peak.is_none_or(|peak| peak.bytes <= bytes) {
@@ -283,6 +304,8 @@ impl History {
         let cut = self.peak.filter(|peak| (1..peak.bytes).contains(&bytes));
         let newest = self.outdated_before.max(cut.map(|it| it.modified).unwrap_or_default());
         let latest = state.latest();
+        let is_as_long = self.newest_bytes.map_or(bytes > self.most_bytes, |it| it == bytes);
+        let is_newest = cut.is_none() && is_as_long && state.may_be_rounded_from(newest);
         let is_known = self.periods.iter().any(|it| *it.start() <= latest && modified <= *it.end());
         if !is_known {
             self.add_period(modified..=modified);
@@ -290,7 +313,7 @@ impl History {
         // Whatever it is now, a later `chmod` does not make it a rewind.
         self.outdated_before = self.outdated_before.min(modified);
         match is_dated && is_copy && is_known && began <= latest {
-            true if latest < newest => Some(Return::Outdated),
+            true if latest < newest && !is_newest => Some(Return::Outdated),
             true => self.past_life.take().map(|it| Return::Deleted(it.start.max(began)..it.end)),
             false => None,
         }
