@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,11 @@ use crate::{os, wire};
 
 /// File times advance in ticks, of up to this many seconds.
 const TICK_S: i64 = 2;
+/// Hashing can be given up after each stretch of this many bytes.
+const STRETCH_BYTES: u64 = 16 << 20;
+
+/// What a job's inputs held before its task began, encoded.
+pub struct List(Vec<u8>);
 
 #[derive(Encode, Decode)]
 struct Item {
@@ -50,13 +55,31 @@ impl From<Metadata> for Version {
     }
 }
 
-/// Writes down what `dir` holds. The list is not synced: without it, nothing is deleted.
-pub fn record(dir: &Path, list: &Path) -> io::Result<()> {
+impl List {
+    /// It is not synced: without it, nothing is deleted.
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        fs::write(path, &self.0)
+    }
+}
+
+/// Reads all that `dir` holds, for as long as the answer `is_wanted`.
+pub fn list(dir: &Path, required: &[String], is_wanted: &dyn Fn() -> bool) -> io::Result<List> {
+    for name in required {
+        match dir.join(name).try_exists() {
+            Ok(true) => {}
+            Err(error) if os::is_shortage(&error) => return Err(error),
+            _ => {
+                let why = format!("{name:?} is not among the job's inputs");
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+            }
+        }
+    }
     let mut items = Vec::new();
     os::walk(dir, |entry| {
         // A name too long to look up is not listed, and so comes back with the result.
         if let Ok(meta) = fs::symlink_metadata(dir.join(entry.path)) {
-            let content = if meta.is_file() { hash(&dir.join(entry.path))? } else { None };
+            let content =
+                if meta.is_file() { hash(&dir.join(entry.path), is_wanted)? } else { None };
             let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
             let changed = Some(changed(&meta)).filter(|(at, _)| at + TICK_S < now as i64);
             let path = entry.path.as_os_str().as_bytes().into();
@@ -64,7 +87,8 @@ pub fn record(dir: &Path, list: &Path) -> io::Result<()> {
         }
         Ok(())
     })?;
-    fs::write(list, wire::encode(&items)?)
+    // They are unpacked again for the next try.
+    os::failed_write(dir)?.map_or_else(|| wire::encode(&items).map(List), Err)
 }
 
 /// The bytes in the files that `list` names.
@@ -107,7 +131,7 @@ impl Item {
         // A new mode or a hard link changes the inode too, and is no reason to return a large file.
         let is_untouched = !meta.is_file() || self.changed == Some(changed(&meta));
         Ok(Version::from(meta) == self.version
-            && (is_untouched || self.content.is_some() && hash(path)? == self.content))
+            && (is_untouched || self.content.is_some() && hash(path, &|| true)? == self.content))
     }
 }
 
@@ -116,10 +140,19 @@ fn changed(meta: &Metadata) -> (i64, i64) {
 }
 
 /// `None` if the file can never be read.
-fn hash(path: &Path) -> io::Result<Option<Hash>> {
+fn hash(path: &Path, is_wanted: &dyn Fn() -> bool) -> io::Result<Option<Hash>> {
     let mut hasher = blake3::Hasher::new();
-    match File::open(path).and_then(|file| hasher.update_reader(file)) {
-        Ok(hasher) => Ok(Some(Hash(hasher.finalize().into()))),
+    let read = |file: File| {
+        while is_wanted() {
+            let before = hasher.count();
+            if hasher.update_reader((&file).take(STRETCH_BYTES))?.count() < before + STRETCH_BYTES {
+                return Ok(Hash(hasher.finalize().into()));
+            }
+        }
+        Err(io::ErrorKind::Interrupted.into())
+    };
+    match File::open(path).and_then(read) {
+        Ok(hash) => Ok(Some(hash)),
         Err(error) if folders::is_lasting(&error) => Ok(None),
         Err(error) => Err(error),
     }

@@ -40,7 +40,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, results_in, shims_in};
-pub use os::{Siblings, most_slots, remove_tree};
+pub use os::{Siblings, failed_write, most_slots, remove_tree};
 pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
@@ -53,7 +53,9 @@ pub mod machine {
     pub use crate::handover::Handover;
     pub use crate::queue::{Queue, Wires};
     pub use crate::slot::{Draft, JobFiles, Slot};
-    pub use crate::verdict::{Change, EndRules, FileState, Orphan, Rewinds, Status, Verdict};
+    pub use crate::verdict::{
+        Change, EndRules, FileState, Orphan, Rewinds, Status, Verdict, Writing,
+    };
     pub use crate::wire::{Offer, Stop, Ticket};
 }
 

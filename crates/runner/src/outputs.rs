@@ -19,7 +19,7 @@ const MAX_LINKS: u32 = 40;
 
 /// Whether the pattern matches anything in `out`. An error may pass.
 pub fn is_met(out: &Path, pattern: &str) -> io::Result<bool> {
-    let parts = Vec::from_iter(pattern.split('/').filter(|part| !matches!(*part, "" | ".")));
+    let parts = parts_of(pattern);
     let mut pending = vec![(PathBuf::new(), &parts[..])];
     while let Some((dir, parts)) = pending.pop().filter(|_| !pattern.starts_with('/')) {
         let [part, rest @ ..] = parts else { return Ok(true) };
@@ -37,6 +37,17 @@ pub fn is_met(out: &Path, pattern: &str) -> io::Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Whether the pattern names this file of a result, or a folder that holds it.
+pub fn covers(pattern: &str, file: &Path) -> bool {
+    let glob = Pattern::new(&parts_of(pattern).join("/"));
+    let mut names = file.ancestors().filter(|it| !it.as_os_str().is_empty());
+    glob.is_ok_and(|glob| names.any(|it| glob.matches_path_with(it, GLOB)))
+}
+
+fn parts_of(pattern: &str) -> Vec<&str> {
+    pattern.split('/').filter(|part| !matches!(*part, "" | ".")).collect()
 }
 
 /// The file or folder that `path` leads to from the real folder `at`. Both that and the answer

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::mem::{self, MaybeUninit};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -32,20 +33,35 @@ pub struct TreeWatch {
     /// By their watches, whose numbers rise.
     folders: BTreeMap<i32, PathBuf>,
     changes: Vec<(PathBuf, Change)>,
+    has_moved: bool,
 }
 
 impl TreeWatch {
-    pub fn new(parent: &Path, name: &Path) -> io::Result<Self> {
+    pub fn new(parent: &Path, name: &Path, above: &[File]) -> io::Result<Self> {
         let mut watch = Self {
             events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
             parent: parent.into(),
             name: name.into(),
             folders: BTreeMap::new(),
             changes: Vec::new(),
+            has_moved: false,
         };
+        for folder in above {
+            let path = format!("/proc/self/fd/{}", folder.as_raw_fd());
+            match inotify::add_watch(&watch.events, path, WatchFlags::MOVE_SELF) {
+                // Only a folder that may be listed can be watched.
+                Ok(_) | Err(rustix::io::Errno::ACCESS) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         watch.add_folder(PathBuf::new())?;
         watch.scan();
         Ok(watch)
+    }
+
+    /// Whether a folder above it had been renamed when the changes were last taken.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
     }
 
     /// Finds every file and folder anew.
@@ -58,6 +74,7 @@ impl TreeWatch {
         let mut is_whole = true;
         for (watch, flags, name) in self.read_events() {
             is_whole &= !flags.contains(ReadFlags::QUEUE_OVERFLOW);
+            self.has_moved |= flags.contains(ReadFlags::MOVE_SELF);
             let path = self.folders.get(&watch).zip(name).map(|(folder, name)| folder.join(name));
             let path = path.filter(|it| it.starts_with(&self.name));
             let change = CHANGES.iter().find(|it| flags.intersects(it.0)).map(|it| it.1);

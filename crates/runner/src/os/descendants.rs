@@ -1,8 +1,9 @@
 //! Finding and ending all the processes of a task.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
 use std::{fs, io, mem, ptr};
@@ -10,7 +11,7 @@ use std::{fs, io, mem, ptr};
 use rustix::process::{self, Pid, PidfdFlags, Signal};
 
 use super::{Process, check, procfs};
-use crate::verdict::{Orphan, Status};
+use crate::verdict::{Orphan, STOP_SIGNALS, Status, Writing};
 
 pub fn is_parent(pid: u32) -> bool {
     std::os::unix::process::parent_id() == pid
@@ -32,6 +33,8 @@ pub struct Children {
     signals: OwnedFd,
     /// Of the orphans that have been listed and not yet reaped.
     names: RefCell<HashMap<Pid, String>>,
+    /// The programs that each process has been seen to run under.
+    ancestors: RefCell<HashMap<Pid, BTreeSet<String>>>,
 }
 
 pub enum Reaped {
@@ -63,7 +66,8 @@ impl Children {
             libc::sigaddset(&mut set, libc::SIGCHLD);
             libc::sigaddset(&mut set, libc::SIGTERM);
             let fd = check(libc::signalfd(-1, &set, libc::SFD_CLOEXEC | libc::SFD_NONBLOCK))?;
-            Ok(Self { signals: OwnedFd::from_raw_fd(fd as i32), names: RefCell::default() })
+            let (names, ancestors) = Default::default();
+            Ok(Self { signals: OwnedFd::from_raw_fd(fd as i32), names, ancestors })
         }
     }
 
@@ -93,6 +97,7 @@ impl Children {
             } else {
                 let orphan = self.orphan(pid);
                 self.names.borrow_mut().remove(&pid);
+                self.ancestors.borrow_mut().remove(&pid);
                 if !repeats_a_status(pid, &orphan.name, status) {
                     reaped.push(Reaped::Orphan(orphan, status));
                 }
@@ -108,16 +113,35 @@ impl Children {
     }
 
     /// The shim's children, but for the task's own process.
-    pub fn orphans(&self, task: &Process) -> Vec<Orphan> {
+    pub fn orphans(&self, task: &Process, out: &Path, outputs: &[String]) -> Vec<Orphan> {
         let pids = children_of(process::getpid()).into_iter().filter(|&pid| !task.is(pid));
-        pids.map(|pid| self.orphan(pid)).collect()
+        pids.map(|pid| Orphan { writing: writing(pid, out, outputs), ..self.orphan(pid) }).collect()
+    }
+
+    /// Notes who runs under whom, which an orphan no longer shows.
+    pub fn trace(&self, task: &Process) {
+        let (mut known, mut found) = (self.ancestors.take(), HashMap::new());
+        let mut pending = vec![(children_of(process::getpid()), BTreeSet::new())];
+        while let Some((pids, above)) = pending.pop() {
+            for pid in pids {
+                let mut names = &known.remove(&pid).unwrap_or_default() | &above;
+                found.insert(pid, names.clone());
+                let children = children_of(pid);
+                if !children.is_empty() {
+                    names.extend((!task.is(pid)).then(|| procfs::name(pid, None)));
+                    pending.push((children, names));
+                }
+            }
+        }
+        self.ancestors.replace(found);
     }
 
     fn orphan(&self, pid: Pid) -> Orphan {
         let mut names = self.names.borrow_mut();
         let name = procfs::name(pid, names.get(&pid));
         names.insert(pid, name.clone());
-        Orphan { pid: pid.as_raw_pid(), name }
+        let ancestors = self.ancestors.borrow().get(&pid).cloned().unwrap_or_default();
+        Orphan { pid: pid.as_raw_pid(), name, ancestors, writing: Writing::default() }
     }
 
     pub fn terminate(&self) {
@@ -140,6 +164,25 @@ impl AsFd for Children {
 /// namespace, which exits with the same.
 fn repeats_a_status(pid: Pid, name: &str, status: Status) -> bool {
     name == "bwrap" && matches!(status, Status::Code(_)) && procfs::is_init(pid)
+}
+
+/// What a process and those under it are writing in `out`.
+fn writing(top: Pid, out: &Path, outputs: &[String]) -> Writing {
+    let (mut all, mut pending) = (Writing::default(), vec![top]);
+    while let Some(pid) = pending.pop() {
+        pending.extend(children_of(pid));
+        let (files, from_a_pipe) = procfs::written_files(pid);
+        // Or a helper that its script has stopped would be judged by how soon it got a core.
+        if procfs::awaits_one_of(pid, &STOP_SIGNALS) {
+            continue;
+        }
+        for file in files.iter().filter_map(|it| it.strip_prefix(out).ok().filter(|_| it.is_file()))
+        {
+            let an_output = outputs.iter().any(|it| crate::outputs::covers(it, file));
+            all |= Writing { any_file: true, an_output, from_a_pipe };
+        }
+    }
+    all
 }
 
 fn next_ended() -> io::Result<Option<(Pid, Status)>> {

@@ -21,9 +21,12 @@ mod slot_lock;
 mod spawn;
 mod tree;
 mod turns;
+mod writeback;
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -51,6 +54,7 @@ pub use tree::{
     Entry, copy_readable, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk,
 };
 pub use turns::{Turn, Turns};
+pub use writeback::failed_write;
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;
@@ -84,6 +88,12 @@ pub fn account() -> u32 {
 
 pub fn is_link_loop(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::ELOOP)
+}
+
+/// Whether an open file or folder has lost its last name. NFS then calls it stale.
+pub fn is_removed(file: &File) -> bool {
+    let is_stale = |error: io::Error| error.kind() == io::ErrorKind::StaleNetworkFileHandle;
+    file.metadata().map_or_else(is_stale, |it| it.nlink() == 0)
 }
 
 /// Whether the system was out of room, memory, processes or descriptors, or its disk failed.

@@ -52,6 +52,25 @@ pub(super) fn name(pid: Pid, last_name: Option<&String>) -> String {
     last_name.filter(|it| title.is_empty() && *it == SSH_MASTER).cloned().unwrap_or(name)
 }
 
+/// What a process has open for writing, but for what takes its standard error, and whether its
+/// input is a pipe. Only names are read, since a file may be on a share that hangs.
+pub(super) fn written_files(pid: Pid) -> (Vec<PathBuf>, bool) {
+    let dir = live_thread(pid).unwrap_or_else(|| format!("/proc/{pid}").into()).join("fd");
+    let [input, errors] = ["0", "2"].map(|number| dir.join(number).read_link().ok());
+    // A link's mode says how its file was opened.
+    let is_written = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.mode() & 0o200 != 0);
+    let open = fs::read_dir(&dir).into_iter().flatten().flatten().filter(is_written);
+    let files = open.filter_map(|it| it.path().read_link().ok());
+    let has_pipe = input.is_some_and(|it| it.to_string_lossy().starts_with("pipe:"));
+    (files.filter(|it| Some(it) != errors.as_ref()).collect(), has_pipe)
+}
+
+/// Whether it has been sent one of these signals, and has yet to take it or to die of it.
+pub(super) fn awaits_one_of(pid: Pid, signals: &[i32]) -> bool {
+    let pending = field(pid, "status", "ShdPnd").and_then(|it| u64::from_str_radix(&it, 16).ok());
+    signals.iter().any(|signal| pending.unwrap_or(0) >> (signal - 1) & 1 == 1)
+}
+
 /// Whether it is the first process of a PID namespace below that of `/proc`.
 pub(super) fn is_init(pid: Pid) -> bool {
     field(pid, "status", "NSpid").is_some_and(|numbers| numbers.ends_with("\t1"))

@@ -8,7 +8,6 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use rustix::process::{self, Pid, Signal};
@@ -41,7 +40,7 @@ impl SlotLock {
 
     /// Takes the lock again if the file has been replaced, as by the restore of a backup.
     pub fn renew(&self) {
-        let is_replaced = self.file.borrow().metadata().is_ok_and(|meta| meta.nlink() == 0);
+        let is_replaced = super::is_removed(&self.file.borrow());
         if is_replaced
             && let Ok(file) = File::options().read(true).write(true).open(&self.path)
             && lock(&file, libc::F_SETLK, libc::F_WRLCK, self.supervisor.0 as i64).is_ok()
@@ -57,8 +56,7 @@ impl SlotLock {
 
     /// Whether the worker's folder has been deleted.
     pub fn is_deleted(&self) -> bool {
-        self.file.borrow().metadata().is_ok_and(|meta| meta.nlink() == 0)
-            && fs::exists(&self.path).is_ok_and(|exists| !exists)
+        super::is_removed(&self.file.borrow()) && fs::exists(&self.path).is_ok_and(|exists| !exists)
     }
 }
 

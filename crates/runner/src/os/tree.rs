@@ -63,6 +63,11 @@ impl Entry<'_> {
         Ok(Some(OsStr::from_bytes(target.as_bytes()).into()))
     }
 
+    pub fn open(&self) -> io::Result<OwnedFd> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(fs::openat(self.parent, self.name, flags, Mode::empty())?)
+    }
+
     /// Moves `other` into its place.
     pub fn replace_with(&self, other: &Path) -> io::Result<()> {
         Ok(fs::renameat(CWD, other, self.parent, self.name)?)
@@ -113,12 +118,7 @@ pub fn sync_tree(root: &Path) -> io::Result<()> {
             return Ok(());
         }
         synced += 1;
-        match fs::openat(
-            entry.parent,
-            entry.name,
-            OFlags::NOFOLLOW | OFlags::CLOEXEC,
-            Mode::empty(),
-        ) {
+        match entry.open() {
             Ok(file) if synced <= MAX_SEPARATE_SYNCS => fs::fsync(file)?,
             _ => has_skipped = true,
         }

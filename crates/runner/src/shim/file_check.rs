@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
+use super::move_check::Parents;
 use crate::folders::OUT;
 use crate::os::TreeWatch;
 use crate::verdict::{FileState, Rewinds};
@@ -21,14 +22,24 @@ pub struct FileCheck {
 
 impl FileCheck {
     /// Half of the account's inotify instances are left for its tasks and other programs.
-    pub fn new(workspace: PathBuf, slot: u16, began: SystemTime) -> io::Result<Self> {
+    pub fn new(
+        workspace: PathBuf,
+        parents: &Parents,
+        slot: u16,
+        began: SystemTime,
+    ) -> io::Result<Self> {
         let most = fs::read_to_string("/proc/sys/fs/inotify/max_user_instances");
         let most = most.ok().and_then(|it| it.trim().parse().ok()).unwrap_or(USUAL_INSTANCES);
         if u32::from(slot) >= most / 2 {
             return Err(io::Error::other("too many jobs run at once"));
         }
-        let watch = TreeWatch::new(&workspace, OUT.as_ref())?;
+        let watch = TreeWatch::new(&workspace, OUT.as_ref(), &parents.0)?;
         Ok(Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false })
+    }
+
+    /// As of the last look.
+    pub fn has_moved(&self) -> bool {
+        self.watch.has_moved()
     }
 
     /// Returns a file that has gone back. `now` is by the disk's clock.

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use crate::folders::{self, Folders, STAMP, TMP};
-use crate::{ShimId, SupervisorId};
+use crate::{ShimId, SupervisorId, os};
 
 /// A longer counter is replaced between jobs.
 const MAX_BYTES: u64 = 4096;
@@ -25,6 +25,8 @@ pub struct OutFolder {
     out: Held,
     /// The time that `out` keeps until a file is put there.
     unused_at: Option<SystemTime>,
+    /// Whether it still had that time at the last look.
+    was_unused: bool,
     made_at: SystemTime,
     /// A link whose time goes back in a restore that leaves the [`Counter`] out. A file would fail
     /// a task's `tar` if it changed while it was read.
@@ -36,6 +38,7 @@ pub struct OutFolder {
 struct Held {
     path: PathBuf,
     file: File,
+    id: (u64, u64),
 }
 
 /// The length of a file. An append keeps it too short once it has been cut, so nothing that the
@@ -59,24 +62,30 @@ impl OutFolder {
         // Some shares have no links.
         let _ = symlink(TMP, &stamp);
         let stamped_at = modified(&stamp);
-        Ok(Self { out, unused_at, made_at, stamp, stamped_at })
+        Ok(Self { out, unused_at, was_unused: true, made_at, stamp, stamped_at })
     }
 
     /// Whether files may have gone with the folder.
     pub fn is_replaced(&mut self) -> bool {
+        let has_its_time = |it: &Metadata| it.modified().ok() == self.unused_at;
         if !self.out.is_replaced() {
+            self.was_unused &= self.out.file.metadata().ok().is_none_or(|it| has_its_time(&it));
             return false;
         }
         // Tasks remove it for tools that insist on making their own. If it never held a file, that
         // loses none, and every later write to it fails.
-        let is_unused = |it: Metadata| it.nlink() == 0 && it.modified().ok() == self.unused_at;
-        if !self.out.file.metadata().is_ok_and(is_unused) {
+        let is_unused = match self.out.file.metadata() {
+            Ok(found) => found.nlink() == 0 && has_its_time(&found),
+            // NFS says nothing more of a folder that has been removed.
+            Err(error) => error.kind() == ErrorKind::StaleNetworkFileHandle && self.was_unused,
+        };
+        if !is_unused {
             return true;
         }
         if let Ok(next) = Held::open(self.out.path.clone()) {
             let at = next.file.metadata().and_then(|it| it.modified()).ok();
             let is_empty = fs::read_dir(&next.path).is_ok_and(|mut it| it.next().is_none());
-            (self.out, self.unused_at) = (next, at.filter(|_| is_empty));
+            (self.out, self.unused_at, self.was_unused) = (next, at.filter(|_| is_empty), is_empty);
         }
         false
     }
@@ -110,15 +119,19 @@ fn modified(path: &Path) -> Option<SystemTime> {
 impl Held {
     fn open(path: PathBuf) -> io::Result<Self> {
         let only_folders = libc::O_DIRECTORY | libc::O_NOFOLLOW;
-        Ok(Self { file: File::options().read(true).custom_flags(only_folders).open(&path)?, path })
+        Self::new(File::options().read(true).custom_flags(only_folders).open(&path)?, path)
+    }
+
+    fn new(file: File, path: PathBuf) -> io::Result<Self> {
+        Ok(Self { id: file.metadata().map(|it| (it.dev(), it.ino()))?, path, file })
     }
 
     fn is_replaced(&self) -> bool {
-        match (self.path.symlink_metadata(), self.file.metadata()) {
-            (Ok(found), Ok(own)) => (found.dev(), found.ino()) != (own.dev(), own.ino()),
-            (Err(error), _) | (_, Err(error)) => {
-                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-            }
+        use ErrorKind::{NotADirectory, NotFound, StaleNetworkFileHandle};
+        match self.path.symlink_metadata() {
+            // A file server may give the number to another, although this one is open.
+            Ok(found) => (found.dev(), found.ino()) != self.id || os::is_removed(&self.file),
+            Err(error) => matches!(error.kind(), NotFound | NotADirectory | StaleNetworkFileHandle),
         }
     }
 }
@@ -134,7 +147,7 @@ impl Counter {
         let mut file = File::options().append(true).create(true).open(&path)?;
         let name = shim.supervisor.to_string();
         file.write_all(name.as_bytes())?;
-        Ok(Self { held: Held { path, file }, len: name.len() as u64 })
+        Ok(Self { held: Held::new(file, path)?, len: name.len() as u64 })
     }
 
     /// The supervisor that a slot's counter names, unless it was closed.

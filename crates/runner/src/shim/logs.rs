@@ -1,11 +1,11 @@
 //! A task's standard output and error, on their way from pipes to memory or to disk.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use sealrun_protocol::{JobId, message::Stream};
 
+use super::log_file::LogFile;
 use crate::folders::{self, Folders};
 use crate::{Output, os};
 
@@ -18,11 +18,8 @@ pub struct Logs {
     job: JobId,
     pipes: [Option<OwnedFd>; 2],
     unsaved: [Vec<u8>; 2],
-    files: Option<[File; 2]>,
-    saved_bytes: [u64; 2],
+    files: Option<[LogFile; 2]>,
     total_bytes: u64,
-    /// A file was found at another length than the shim had left it.
-    was_resized: bool,
 }
 
 impl Logs {
@@ -30,8 +27,8 @@ impl Logs {
     pub fn new(job: JobId) -> io::Result<(Self, [OwnedFd; 2])> {
         let (stdout, stderr) = (os::pipe()?, os::pipe()?);
         let pipes = [Some(stdout.0), Some(stderr.0)];
-        let (unsaved, files, saved_bytes, total_bytes, was_resized) = Default::default();
-        let logs = Self { job, pipes, unsaved, files, saved_bytes, total_bytes, was_resized };
+        let (unsaved, files, total_bytes) = Default::default();
+        let logs = Self { job, pipes, unsaved, files, total_bytes };
         Ok((logs, [stdout.1, stderr.1]))
     }
 
@@ -71,8 +68,13 @@ impl Logs {
     }
 
     /// Copies what is only in memory. Each name says where in its log that begins.
-    pub fn unsaved(&self) -> Vec<(String, Vec<u8>)> {
-        let logs = ["stdout", "stderr"].into_iter().zip(self.saved_bytes).zip(self.unsaved.clone());
+    pub fn give_up(&mut self) -> Vec<(String, Vec<u8>)> {
+        let mut saved_bytes = [0; 2];
+        for (index, file) in self.files.iter_mut().flatten().enumerate() {
+            self.unsaved[index].splice(..0, file.give_up());
+            saved_bytes[index] = file.len();
+        }
+        let logs = ["stdout", "stderr"].into_iter().zip(saved_bytes).zip(self.unsaved.clone());
         let named = logs.map(|((name, saved), bytes)| match saved {
             0 => (name.into(), bytes),
             _ => (format!("{name}.after-{saved}-bytes"), bytes),
@@ -90,30 +92,26 @@ impl Logs {
             folders::make_dir(&folders.job(self.job))?;
             let [stdout, stderr] =
                 STREAMS.map(|s| folders::open_private(&folders.log(self.job, s)));
-            self.files = Some([stdout?, stderr?]);
+            self.files = Some([stdout?, stderr?].map(LogFile::new));
         }
-        let files = self.files.iter_mut().flatten();
-        for ((file, unsaved), saved) in files.zip(&mut self.unsaved).zip(&mut self.saved_bytes) {
-            while !unsaved.is_empty() {
-                // A write past the end of a file that was cut would hide the gap with zeros.
-                self.was_resized |= file.metadata()?.len() != *saved;
-                match file.write(unsaved)? {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    written => *saved += unsaved.drain(..written).len() as u64,
-                }
-            }
-        }
-        Ok(())
+        let mut files = self.files.iter_mut().flatten().zip(&mut self.unsaved);
+        files.try_for_each(|(file, unsaved)| file.append(unsaved))
+    }
+
+    /// Makes what has been saved durable. After an error, it can be called again.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.files.iter_mut().flatten().try_for_each(LogFile::sync)
     }
 
     /// Whether the job's files are not the ones that were saved to, or not as they were saved.
     pub fn are_overwritten(&self, folders: &Folders) -> bool {
-        let differs = |(stream, saved)| match folders.log(self.job, stream).metadata() {
-            Ok(found) => found.len() != saved,
+        let differs = |(file, stream): (&LogFile, _)| match folders.log(self.job, stream).metadata()
+        {
+            _ if file.was_resized => true,
+            Ok(found) => found.len() != file.len(),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         };
-        self.was_resized
-            || self.is_on_disk() && STREAMS.into_iter().zip(self.saved_bytes).any(differs)
+        self.files.iter().flatten().zip(STREAMS).any(differs)
     }
 
     pub fn into_memory(self) -> Output {

@@ -7,9 +7,12 @@ mod detached;
 mod environment;
 mod file_check;
 mod folder_check;
+mod log_file;
 mod logs;
+mod move_check;
 mod unstored;
 mod watch;
+mod write_check;
 
 use std::cell::{OnceCell, RefCell};
 use std::fs;
@@ -34,6 +37,7 @@ use environment::Environment;
 pub use folder_check::Counter;
 use folder_check::OutFolder;
 use logs::Logs;
+use move_check::{MoveCheck, Parents};
 
 /// The only argument of a shim.
 pub const FLAG: &str = "--job-shim";
@@ -61,6 +65,7 @@ struct Shim<'a> {
     worker: &'a Channel,
     slot: Slot,
     folders: Folders,
+    parents: Parents,
     lock: SlotLock,
     /// The last job's, for the next.
     counter: Option<Counter>,
@@ -95,6 +100,7 @@ struct Running {
     number: Number,
     counter: Counter,
     out: OutFolder,
+    moves: MoveCheck,
 }
 
 impl<'a> Shim<'a> {
@@ -115,6 +121,7 @@ impl<'a> Shim<'a> {
         folders::make_dir(&slot)?;
         os::unlock(&slot);
         let slot = folders.full_name(&slot);
+        let parents = Parents::open(&slot)?;
         let turns = Turns::open().ok();
         let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;
@@ -125,6 +132,7 @@ impl<'a> Shim<'a> {
             worker,
             slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             folders,
+            parents,
             lock,
             counter: None,
             named_parent: os::watch_named_parent(),
@@ -147,7 +155,8 @@ impl<'a> Shim<'a> {
         while let Some(offer) =
             offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
         {
-            // Before the claim, so that a job that waits can still be recalled or cancelled.
+            // All that is slow comes before the claim, while the job can still be recalled.
+            let input_list = self.list_inputs(&offer);
             let offered = Instant::now();
             let turns = self.turns.filter(|_| self.slot.is_open(offer.ticket));
             let turn = turns.and_then(|turns| turns.take(waited));
@@ -162,7 +171,7 @@ impl<'a> Shim<'a> {
                 self.send(&wire::encode(&Report::Skipped)?)?;
                 continue;
             }
-            let mut finished = self.run(&offer, turn);
+            let mut finished = self.run(&offer, input_list, turn);
             finished.ran_for += std::mem::take(&mut waited);
             if self.is_detached() {
                 self.remove_scratch();
@@ -195,16 +204,41 @@ impl<'a> Shim<'a> {
         }
     }
 
-    fn run(&mut self, offer: &Offer, turn: Option<Turn>) -> Finished {
+    /// Changes nothing, since the job may yet go to another shim.
+    fn list_inputs(&self, Offer { ticket, launch }: &Offer) -> io::Result<Option<inputs::List>> {
+        if !launch.has_inputs {
+            return Ok(None);
+        }
+        self.children.take_signals();
+        let is_wanted = || self.slot.is_open(*ticket) && os::is_parent(self.setup.worker_pid);
+        let list = inputs::list(&self.folders.inputs(launch.job), &launch.input_files, &is_wanted)?;
+        if self.children.take_signals() {
+            let why = "its shim was sent SIGTERM, as at a shutdown";
+            return Err(io::Error::new(io::ErrorKind::Interrupted, why));
+        }
+        Ok(Some(list))
+    }
+
+    fn run(
+        &mut self,
+        offer: &Offer,
+        input_list: io::Result<Option<inputs::List>>,
+        turn: Option<Turn>,
+    ) -> Finished {
         let launch = &offer.launch;
         let allowed = self.slot.check_spawn(launch.job);
-        let unstarted = match allowed.map(|()| self.spawn(launch).map(|it| (it, turn))) {
+        let unstarted = match allowed.map(|()| self.spawn(launch, input_list?).map(|it| (it, turn)))
+        {
             Err(finished) => *finished,
             Ok(Ok((running, turn))) => match watch::watch(self, offer, running, turn) {
                 Ok(finished) => return finished,
                 Err(error) => self.delay(launch.job, &error),
             },
-            Ok(Err(error)) if os::is_shortage(&error) => self.delay(launch.job, &error),
+            Ok(Err(error))
+                if os::is_shortage(&error) || error.kind() == io::ErrorKind::Interrupted =>
+            {
+                self.delay(launch.job, &error)
+            }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
                 Finished::unstarted(launch.job, End::NotStarted(error.to_string()))
             }
@@ -226,36 +260,24 @@ impl<'a> Shim<'a> {
         Finished::put_off(job, error.to_string())
     }
 
-    fn spawn(&mut self, launch: &Launch) -> io::Result<Running> {
+    fn spawn(&mut self, launch: &Launch, input_list: Option<inputs::List>) -> io::Result<Running> {
         self.clear_slot()?;
         let workspace = self.folders.workspace(self.setup.slot, launch.job);
         folders::make_workspace(&workspace)?;
-        let (waiting, inputs) = (self.folders.inputs(launch.job), workspace.join(INPUTS));
-        if launch.has_inputs {
-            let is_there = |name: &str| {
-                waiting
-                    .join(name)
-                    .try_exists()
-                    .or_else(|error| if os::is_shortage(&error) { Err(error) } else { Ok(false) })
-            };
-            for name in &launch.input_files {
-                if !is_there(name)? {
-                    let why = format!("{name:?} is not among the job's inputs");
-                    return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
-                }
-            }
-            inputs::record(&waiting, &self.folders.input_list(launch.job))?;
-            fs::rename(&waiting, &inputs)?;
+        if let Some(list) = input_list {
+            list.write(&self.folders.input_list(launch.job))?;
+            fs::rename(self.folders.inputs(launch.job), workspace.join(INPUTS))?;
         }
         self.lock.renew();
         let counter = Counter::renew(self.counter.take(), &self.folders, self.slot.id())?;
         let out = OutFolder::open(self.folders.full_name(&workspace.join(OUT)))?;
+        let moves = MoveCheck::new(&self.parents);
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.
         self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, started_ms, number, counter, out })
+        Ok(Running { process, logs, workspace, began, started_ms, number, counter, out, moves })
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {

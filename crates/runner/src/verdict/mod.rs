@@ -1,6 +1,6 @@
 //! How a job ended, judged from exit statuses, programs' names and its task's settings.
 //!
-//! It never asks what a process seems to be doing: an idle one may be waiting to write a result.
+//! What a process seems to be doing never excuses it: an idle one may be waiting to write a result.
 
 mod orphans;
 mod rewinds;
@@ -12,12 +12,12 @@ use std::time::Duration;
 use libc::{SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM};
 
 use crate::{End, Remarks};
-use orphans::Orphans;
-pub use orphans::{EndRules, Orphan, SSH_MASTER};
+pub use orphans::{EndRules, Orphan, SSH_MASTER, Writing};
+use orphans::{Orphans, Weight};
 pub use rewinds::{Change, FileState, Rewinds};
 
 /// How scripts stop their helpers. SIGPIPE then reaches those that fed one.
-const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
+pub const STOP_SIGNALS: [i32; 5] = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGPIPE];
 /// A shell exits with this plus the signal that ended its command.
 const SIGNAL_BASE: i32 = 128;
 const MAX_NAMED_PROGRAMS: usize = 8;
@@ -36,6 +36,8 @@ pub struct Verdict {
     orphans: Orphans,
     /// How each of these programs ended.
     failed_helpers: BTreeMap<String, String>,
+    /// Likewise for those that had a file of the result open, and that the task may have stopped.
+    stopped_writers: BTreeMap<String, String>,
     /// Something outside the job may have told its processes to end.
     is_shut_down: bool,
     is_replaced: bool,
@@ -64,7 +66,7 @@ impl Verdict {
 
     /// The programs that keep the job from ending, now that its command has exited.
     pub fn awaited(&self) -> Option<String> {
-        let names = self.undeclared();
+        let names = self.names_left(|it| !self.orphans.is_daemon(&it.name));
         (!names.is_empty() && !self.is_stopping).then(|| list(&names))
     }
 
@@ -123,20 +125,21 @@ impl Verdict {
 
     /// A process has ended that nothing in the task waited for, so only the shim sees how.
     pub fn handle_helper_exit(&mut self, orphan: Orphan, status: Status, now: Duration) {
-        let Orphan { pid, name } = orphan;
-        let is_own_stop = self.orphans.handle_end(pid, now);
-        if self.is_stopping || self.orphans.is_daemon(&name) {
+        let (weight, name) = (self.orphans.handle_end(&orphan, now), orphan.name);
+        if self.is_stopping || weight == Weight::None || status == Status::Code(0) {
             return;
         }
-        let is_stop = |signal| is_own_stop && STOP_SIGNALS.contains(&signal);
-        let how = match status {
-            Status::Code(code) if code == 0 || is_stop(code - SIGNAL_BASE) => return,
-            Status::Signal(signal) if is_stop(signal) => return,
-            Status::Code(code) => format!("{name} exited with {code}"),
-            Status::Signal(signal) => format!("{name} was killed by signal {signal}"),
+        let (signal, how) = match status {
+            Status::Code(code) => (code - SIGNAL_BASE, format!("{name} exited with {code}")),
+            Status::Signal(signal) => (signal, format!("{name} was killed by signal {signal}")),
         };
-        if self.failed_helpers.len() < MAX_NAMED_PROGRAMS {
-            self.failed_helpers.insert(name, how);
+        let helpers = match (weight, STOP_SIGNALS.contains(&signal)) {
+            (Weight::UnlessStopped { was_writing: false }, true) => return,
+            (Weight::UnlessStopped { .. }, true) => &mut self.stopped_writers,
+            _ => &mut self.failed_helpers,
+        };
+        if helpers.len() < MAX_NAMED_PROGRAMS {
+            helpers.insert(name, how);
         }
     }
 
@@ -144,6 +147,14 @@ impl Verdict {
     pub fn handle_overwritten(&mut self) {
         self.remarks.unvouched = true;
         self.remarks.note("its folder was restored or overwritten while it ran".into());
+    }
+
+    /// The disk has not made all the writes that it took, and some may have been the job's.
+    pub fn handle_failed_write(&mut self, error: &std::io::Error) {
+        self.remarks.unvouched = true;
+        self.remarks.note(format!(
+            "the worker's disk dropped writes while it ran, so its files may have gaps: {error}"
+        ));
     }
 
     /// The job was given up before its output could be stored.
@@ -170,15 +181,27 @@ impl Verdict {
                 "in the background, {ends}, so its result may not be whole; {advice}"
             ));
         }
+        if end == End::Exited(0) && !self.stopped_writers.is_empty() {
+            self.remarks.note(format!(
+                "in the background, {} with a file of the result open, which counts as the task's \
+                 own stop",
+                list(self.stopped_writers.values())
+            ));
+        }
         (end, self.remarks)
     }
 
     fn undeclared(&self) -> BTreeSet<String> {
-        self.orphans.left().filter(|name| !self.orphans.is_daemon(name)).cloned().collect()
+        self.names_left(|it| !self.orphans.is_covered(it))
+    }
+
+    fn names_left(&self, is_chosen: impl Fn(&Orphan) -> bool) -> BTreeSet<String> {
+        self.orphans.left().iter().filter(|it| is_chosen(it)).map(|it| it.name.clone()).collect()
     }
 
     fn name_the_stopped(&mut self) {
-        let (names, undeclared) = (list(self.orphans.left()), self.undeclared());
+        let (names, undeclared) = (list(&self.names_left(|_| true)), self.undeclared());
+        let writers = self.names_left(|it| it.writing.an_output);
         let note = format!("it left processes running, which were stopped: {names}");
         if !undeclared.is_empty() {
             self.remarks.fail(format!(
@@ -186,6 +209,10 @@ impl Verdict {
                  they get; {}",
                 advice(&undeclared)
             ));
+        } else if !writers.is_empty() {
+            let writers = list(&writers);
+            self.remarks
+                .fail(format!("{note}; {writers} still had one of its `outputs` open for writing"));
         } else if !names.is_empty() {
             self.remarks.note(note);
         }

@@ -1,6 +1,7 @@
 //! The processes of a job that have outlived their parents, so that only the shim sees them end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOrAssign;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -30,21 +31,64 @@ pub struct EndRules {
     pub rewinds: bool,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Orphan {
     pub pid: i32,
     /// Of its program. Its arguments may be private.
     pub name: String,
+    /// The programs that it was seen to run under, but for the command.
+    pub ancestors: BTreeSet<String>,
+    /// By it, or by a process under it.
+    pub writing: Writing,
+}
+
+/// Which files of the result are open for writing. One that takes standard error is a log, and
+/// does not count. This can withhold a success, and never grants one.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Writing {
+    pub any_file: bool,
+    /// One that the task's `outputs` name.
+    pub an_output: bool,
+    /// The writer's input is a pipe, as a compressor's is, so it may hold data that is nowhere else.
+    pub from_a_pipe: bool,
+}
+
+impl BitOrAssign for Writing {
+    fn bitor_assign(&mut self, other: Self) {
+        self.any_file |= other.any_file;
+        self.an_output |= other.an_output;
+        self.from_a_pipe |= other.from_a_pipe;
+    }
+}
+
+/// What the end of an orphan says about the result.
+#[derive(PartialEq)]
+pub(super) enum Weight {
+    None,
+    /// A polite signal counts as the task's own.
+    UnlessStopped {
+        was_writing: bool,
+    },
+    Full,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    /// The first and the latest look that found it.
+    first: Duration,
+    last: Duration,
+    /// At any of those. A program may close its files as it gives up.
+    has_written: Writing,
 }
 
 /// All times count from the job's start.
 #[derive(Default)]
 pub(super) struct Orphans {
     rules: EndRules,
-    /// The first and the latest look that found each.
-    seen: BTreeMap<i32, (Duration, Duration)>,
-    /// At the latest look.
-    names: BTreeSet<String>,
+    /// Those of the latest look.
+    seen: BTreeMap<i32, Seen>,
+    /// The same, if the command had exited by then.
+    left: Vec<Orphan>,
     looked_at: Duration,
     exited_at: Option<Duration>,
     /// How much of `linger` is used up.
@@ -64,26 +108,39 @@ impl Orphans {
         AGENTS.contains(&name) || self.rules.daemons.iter().any(is_it)
     }
 
-    /// The programs that were running at the latest look, if the command had exited by then.
-    pub fn left(&self) -> impl Iterator<Item = &String> {
-        self.names.iter().filter(|_| self.exited_at.is_some())
+    /// A daemon covers its children, unless one that it has left behind writes a result.
+    pub fn is_covered(&self, orphan: &Orphan) -> bool {
+        let has_written = self.seen.get(&orphan.pid).is_some_and(|it| it.has_written.any_file);
+        self.is_daemon(&orphan.name)
+            || !has_written && orphan.ancestors.iter().any(|it| self.is_daemon(it))
+    }
+
+    pub fn left(&self) -> &[Orphan] {
+        &self.left
     }
 
     pub fn handle_command_exit(&mut self, now: Duration) {
         (self.exited_at, self.looked_at) = (Some(now), now);
-        self.names.clear();
     }
 
     /// While the job `is_held` up by its disk, it uses none of its time.
     pub fn handle_look(&mut self, found: Vec<Orphan>, is_held: bool, now: Duration) {
-        let since = |pid| self.seen.get(&pid).map_or(now, |(first, _)| *first);
-        self.seen = found.iter().map(|it| (it.pid, (since(it.pid), now))).collect();
-        self.names = found.into_iter().map(|it| it.name).collect();
+        let see = |orphan: &Orphan| {
+            let mut seen = self.seen_of(orphan.pid, now);
+            seen.has_written |= orphan.writing;
+            (orphan.pid, Seen { last: now, ..seen })
+        };
+        self.seen = found.iter().map(see).collect();
+        if self.exited_at.is_some() {
+            self.left = found;
+        }
         let gap = now - std::mem::replace(&mut self.looked_at, now);
         if self.exited_at.is_some() && !is_held {
             self.waited += gap.min(LONGEST_GAP);
         }
-        let are_daemons = self.left().next().is_some() && self.left().all(|it| self.is_daemon(it));
+        // A child that a daemon has left behind gets its time, since it may yet write a result.
+        let are_daemons =
+            !self.left.is_empty() && self.left.iter().all(|it| self.is_daemon(&it.name));
         self.only_daemons_since = are_daemons.then(|| self.only_daemons_since.unwrap_or(now));
     }
 
@@ -92,18 +149,32 @@ impl Orphans {
     pub fn are_due_to_stop(&self) -> bool {
         match self.only_daemons_since {
             Some(since) => self.looked_at - since >= TOGETHER,
-            None => self.left().next().is_some() && self.waited >= self.rules.linger,
+            None => !self.left.is_empty() && self.waited >= self.rules.linger,
         }
     }
 
-    /// Returns whether a polite signal that ended this process counts as the task's own. Linux does
-    /// not say who sent one. But a script stops its helpers as it exits, or together with their
-    /// parents, so one that had been running alone was stopped by something else, for all we know.
-    pub fn handle_end(&mut self, pid: i32, now: Duration) -> bool {
-        let (first, last) = self.seen.remove(&pid).unwrap_or((now, now));
+    /// Linux does not say who sent a signal. But a script stops its helpers as it exits, or together
+    /// with their parents, so one that had been running alone was stopped by something else, for
+    /// all we know. Whoever stops a compressor cuts its file.
+    pub fn handle_end(&mut self, orphan: &Orphan, now: Duration) -> Weight {
+        let (Seen { first, last, has_written }, is_covered) =
+            (self.seen_of(orphan.pid, now), self.is_covered(orphan));
+        self.seen.remove(&orphan.pid);
         let grace = self.rules.stop_grace;
         let is_with_parent = last - first < TOGETHER.min(grace);
         let is_with_command = |exit| first + TOGETHER >= exit && now <= exit + grace;
-        is_with_parent || self.exited_at.is_some_and(is_with_command)
+        let is_own_stop = is_with_parent || self.exited_at.is_some_and(is_with_command);
+        if is_covered {
+            Weight::None
+        } else if is_own_stop && !has_written.from_a_pipe {
+            Weight::UnlessStopped { was_writing: has_written.any_file }
+        } else {
+            Weight::Full
+        }
+    }
+
+    fn seen_of(&self, pid: i32, now: Duration) -> Seen {
+        let new = Seen { first: now, last: now, has_written: Writing::default() };
+        self.seen.get(&pid).copied().unwrap_or(new)
     }
 }

@@ -12,6 +12,8 @@ use sealrun_protocol::{Now, job::Span};
 use super::file_check::FileCheck;
 use super::folder_check::{Counter, OutFolder};
 use super::logs::{Logs, MEMORY_BYTES};
+use super::move_check::MoveCheck;
+use super::write_check::WriteCheck;
 use super::{Order, Running, Shim};
 use crate::folders::{self, OUT};
 use crate::os::{self, Reaped, Turn};
@@ -34,6 +36,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Shorter jobs are spared the cost of a watch on their files.
 const WATCH_FILES_AFTER: Duration = Duration::from_millis(500);
+/// Shorter jobs are spared a sync of the whole disk, and only their own files are asked for errors.
+const WATCH_DISK_AFTER: Duration = Duration::from_secs(5);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
 /// A task is stopped at once when its logs are this far past `max_output`. Two pipes hold as much.
@@ -50,7 +54,8 @@ pub fn watch(
     running: Running,
     turn: Option<Turn>,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, started_ms, number, counter, out } = running;
+    let Running { process, logs, workspace, began, started_ms, number, counter, out, moves } =
+        running;
     let mut watch = Watch {
         shim,
         offer,
@@ -59,6 +64,8 @@ pub fn watch(
         workspace,
         counter,
         out,
+        moves,
+        writes: None,
         files: None,
         watch_files_at: (!offer.launch.end_rules.rewinds).then(|| began + WATCH_FILES_AFTER),
         began,
@@ -134,6 +141,8 @@ struct Watch<'a> {
     workspace: PathBuf,
     counter: Counter,
     out: OutFolder,
+    moves: MoveCheck,
+    writes: Option<WriteCheck>,
     files: Option<FileCheck>,
     watch_files_at: Option<Instant>,
     began: Instant,
@@ -321,7 +330,12 @@ impl Watch<'_> {
     }
 
     fn look_at_orphans(&mut self) {
-        let orphans = self.shim.children.orphans(&self.process);
+        let (children, launch) = (&self.shim.children, &self.offer.launch);
+        if !launch.end_rules.daemons.is_empty() {
+            children.trace(&self.process);
+        }
+        let out = self.shim.folders.full_name(&self.workspace.join(OUT));
+        let orphans = children.orphans(&self.process, &out, &launch.outputs);
         if self.verdict.handle_look(orphans, self.disk_failing, self.began.elapsed()) {
             self.terminate(Instant::now(), None);
         }
@@ -355,6 +369,9 @@ impl Watch<'_> {
         if self.disk_failing {
             self.save();
         }
+        if self.writes.is_none() && self.began.elapsed() >= WATCH_DISK_AFTER {
+            self.writes = WriteCheck::start(self.workspace.clone()).ok();
+        }
         let launch = &self.offer.launch;
         if launch.stops_at_limit && self.result_bytes() > launch.max_output {
             self.stop(End::OutputLimit);
@@ -378,17 +395,30 @@ impl Watch<'_> {
         if let Some(file) = self.files.as_mut().and_then(|it| it.look(self.out.lifetime().end)) {
             self.verdict.handle_rewound(file);
         }
+        let watched = self.files.as_ref().map(FileCheck::has_moved);
+        if watched.unwrap_or_else(|| self.moves.has_moved(&self.shim.parents)) {
+            self.verdict.handle_replaced();
+        }
     }
 
     fn watch_files(&mut self) {
         let (workspace, job) =
             (self.shim.folders.full_name(&self.workspace), self.offer.launch.job);
-        match FileCheck::new(workspace, self.shim.setup.slot, self.out.lifetime().start) {
+        match FileCheck::new(
+            workspace,
+            &self.shim.parents,
+            self.shim.setup.slot,
+            self.out.lifetime().start,
+        ) {
             Ok(files) => self.files = Some(files),
             Err(error) => self.shim.warn(format!(
                 "a restore of single files of job {job} would go unnoticed: {error}; raise the \
                  limits in /proc/sys/fs/inotify"
             )),
+        }
+        // For the time until the watch began.
+        if self.moves.has_moved(&self.shim.parents) {
+            self.verdict.handle_replaced();
         }
     }
 

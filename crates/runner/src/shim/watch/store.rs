@@ -7,6 +7,7 @@ use crate::collect::{Collection, Scratch};
 use crate::folders::{self, HOME, INPUTS, OUT, TMP};
 use crate::shim::logs::MEMORY_BYTES;
 use crate::shim::unstored::Unstored;
+use crate::shim::write_check::WriteCheck;
 use crate::{End, inputs, os};
 
 impl Watch<'_> {
@@ -48,7 +49,10 @@ impl Watch<'_> {
     pub(super) fn store_output(&mut self) -> bool {
         let (mut file_bytes, mut has_warned) = (None, false);
         loop {
-            let Err(error) = self.try_to_store_output(&mut file_bytes) else { return true };
+            let Err(error) = self.try_to_store_output(&mut file_bytes) else {
+                self.sync_files(file_bytes > Some(0));
+                return true;
+            };
             if !std::mem::replace(&mut has_warned, true) {
                 let job = self.offer.launch.job;
                 self.shim.warn(format!("job {job} waits to save its output: {error}"));
@@ -60,7 +64,7 @@ impl Watch<'_> {
                      whose owner can get it with `sealrun worker kept` once there is room"
                 ));
                 let (folders, job) = (self.shim.folders.clone(), self.offer.launch.job);
-                let (workspace, logs) = (self.workspace.clone(), self.logs.unsaved());
+                let (workspace, logs) = (self.workspace.clone(), self.logs.give_up());
                 let keeper = Unstored { folders, job, workspace, logs }.keep();
                 self.shim.keepers.borrow_mut().extend(keeper);
                 if self.logs.unsaved_bytes() > MEMORY_BYTES {
@@ -68,6 +72,17 @@ impl Watch<'_> {
                 }
                 return false;
             }
+        }
+    }
+
+    /// Not tried again: after a failed sync, the next may succeed with the data lost. The worker
+    /// asks about files that are not synced here, once it has read them.
+    fn sync_files(&mut self, has_files: bool) {
+        if self.order.is_none()
+            && (has_files || self.offer.launch.has_inputs)
+            && let Some(Err(error)) = self.writes.take().map(WriteCheck::finish)
+        {
+            self.verdict.handle_failed_write(&error);
         }
     }
 
@@ -82,6 +97,10 @@ impl Watch<'_> {
         let bytes = match *file_bytes {
             Some(bytes) => bytes,
             None => {
+                // The task may have read its inputs and scratch files back as zeros, too.
+                if let Some(error) = os::failed_write(&self.workspace)? {
+                    self.verdict.handle_failed_write(&error);
+                }
                 // A task that has failed has no need to explain what is missing.
                 let outputs = if self.verdict.end() == Some(&End::Exited(0)) {
                     &launch.outputs[..]
@@ -106,6 +125,6 @@ impl Watch<'_> {
             self.logs.save(folders)?;
             folders::make_dir(&job.join(OUT))?;
         }
-        Ok(())
+        self.logs.sync()
     }
 }

@@ -4,7 +4,7 @@
 use super::rewinding::{self, REPEATED_COPY, RESTORE};
 use sealrun_runner::{
     End,
-    machine::{EndRules, Orphan, Status, Verdict},
+    machine::{EndRules, Orphan, Status, Verdict, Writing},
 };
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ pub enum Ending {
     WriterFails,
     WriterIsKilled,
     WriterIsTerminatedLate,
+    CompressorIsTerminated,
     DetachedWriterIsTerminated,
     DetachedWriterIsTerminatedAtTheExit,
     WriterOutstaysLinger,
@@ -36,6 +37,9 @@ pub enum Ending {
     HelperIsStoppedWithItsParent,
     DaemonIsLeft,
     DaemonIsKilled,
+    DaemonStillWritesAnOutput,
+    DaemonLeavesAChild,
+    DaemonLeavesAWriter,
     Timeout,
     Shutdown,
     FolderIsDeleted,
@@ -52,7 +56,7 @@ pub enum Work {
 }
 
 struct Helper {
-    name: &'static str,
+    orphan: Orphan,
     orphaned_ms: u64,
     ends_ms: u64,
     status: Status,
@@ -70,10 +74,10 @@ impl Ending {
             2 => &[CommandFails],
             3 => &[WriterFails, DetachedWriterIsTerminated],
             4 => &[WriterIsKilled, DetachedWriterIsTerminatedAtTheExit],
-            5 => &[DaemonIsLeft, DaemonIsKilled],
+            5 => &[DaemonIsLeft, DaemonIsKilled, DaemonLeavesAChild],
             6 => &[TaskStopsItsHelper, HelperIsStoppedWithItsParent, FileIsCopiedTwice],
-            7 => &[WriterIsTerminatedLate],
-            8 => &[Timeout, WriterOutstaysLinger],
+            7 => &[WriterIsTerminatedLate, CompressorIsTerminated, DaemonLeavesAWriter],
+            8 => &[Timeout, WriterOutstaysLinger, DaemonStillWritesAnOutput],
             9 => &[Shutdown, FolderIsDeleted, FileIsRestored],
             10 => &[WriterFinishesLate, MachinePausesUnderAWriter, DiskHoldsUpAWriter],
             _ => &[Plain],
@@ -93,12 +97,12 @@ impl Ending {
                 self.exit(verdict, now);
             }
             if let Some(ended) = helper.take_if(|it| it.ends_ms <= ms) {
-                verdict.handle_helper_exit(ended.orphan(), ended.status, now);
+                verdict.handle_helper_exit(ended.orphan, ended.status, now);
             }
             if ms >= EXIT_MS && helper.is_none() {
                 return work;
             }
-            let found = helper.iter().filter(|it| it.orphaned_ms <= ms).map(Helper::orphan);
+            let found = helper.iter().filter(|it| it.orphaned_ms <= ms).map(|it| it.orphan.clone());
             if verdict.handle_look(
                 found.collect(),
                 is_stalled && self == Self::DiskHoldsUpAWriter,
@@ -145,13 +149,27 @@ impl Ending {
             Self::HelperIsStoppedWithItsParent => ("monitor", 500, 600, TERMINATED, Whole),
             Self::DaemonIsLeft => (DAEMON, 0, FOR_EVER_MS, Code(0), Whole),
             Self::DaemonIsKilled => (DAEMON, 0, GRACE_MS, KILLED, Whole),
+            Self::CompressorIsTerminated => ("gzip", EXIT_MS, soon, TERMINATED, Failed),
+            Self::DaemonStillWritesAnOutput => (DAEMON, 0, FOR_EVER_MS, Code(0), Cut),
+            Self::DaemonLeavesAChild => ("sleep", EXIT_MS, FOR_EVER_MS, Code(0), Whole),
+            Self::DaemonLeavesAWriter => ("gzip", EXIT_MS, soon, KILLED, Failed),
         };
-        (Some(Helper { name, orphaned_ms, ends_ms, status }), work)
+        let from_a_pipe = self == Self::CompressorIsTerminated;
+        let an_output = self == Self::DaemonStillWritesAnOutput;
+        let writing = Writing { any_file: name == "gzip" || an_output, an_output, from_a_pipe };
+        let is_child = matches!(self, Self::DaemonLeavesAChild | Self::DaemonLeavesAWriter);
+        let ancestors = is_child.then(|| DAEMON.into()).into_iter().collect();
+        let orphan = Orphan { pid: 2, name: name.into(), ancestors, writing };
+        (Some(Helper { orphan, orphaned_ms, ends_ms, status }), work)
     }
 }
 
-impl Helper {
-    fn orphan(&self) -> Orphan {
-        Orphan { pid: 2, name: self.name.into() }
+#[test]
+fn each_ending_succeeds_only_if_its_work_is_whole() {
+    for (index, &ending) in (0..30).flat_map(Ending::for_luck).enumerate() {
+        let mut verdict = Verdict::new(rules());
+        let work = ending.play(&mut verdict);
+        let (_, remarks) = verdict.finish();
+        assert_eq!(remarks.incomplete || remarks.unvouched, work != Work::Whole, "ending {index}");
     }
 }

@@ -1,0 +1,38 @@
+//! Writes that a disk has failed to make in the background.
+//!
+//! Linux tells of one only when it is asked, and only once. It counts those bytes as written, so
+//! they read well until it needs their memory, and then as zeros.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use super::{check, walk};
+use crate::folders::is_lasting;
+
+/// The error of such a write to a file of this tree, if nobody has been told of it. Nothing is
+/// written for this, so it vouches only for what has been read so far.
+pub fn failed_write(root: &Path) -> io::Result<Option<io::Error>> {
+    let mut failure = None;
+    let walked = walk(root, |entry| {
+        if entry.bytes() == 0 {
+            return Ok(());
+        }
+        let file = match entry.open() {
+            Err(error) if is_lasting(&error) => return Ok(()),
+            file => file?,
+        };
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
+        // SAFETY: the descriptor is open, and the call takes no memory.
+        let answer = check(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) });
+        // Some sandboxes lack the call.
+        let is_real =
+            |it: &io::Error| !matches!(it.raw_os_error(), Some(libc::ENOSYS | libc::EPERM));
+        failure = failure.take().or(answer.err().filter(is_real));
+        Ok(())
+    });
+    match walked {
+        Err(error) if failure.is_none() && !is_lasting(&error) => Err(error),
+        _ => Ok(failure),
+    }
+}

@@ -1,0 +1,62 @@
+//! Shows that a folder above a job's was renamed while no inotify instance watched it.
+//!
+//! A rename sets a folder's time of change alone, and the time of modification of the folder above.
+//! New entries set both of its times, and a `chmod` leaves the folder above alone.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Some file systems read the clock anew for each of a rename's times.
+const AT_ONCE_NS: i128 = 50_000;
+
+/// A slot's folder, and each one above it in turn.
+pub struct Parents(pub Vec<File>);
+
+pub struct MoveCheck(Vec<Option<Times>>);
+
+/// In nanoseconds.
+#[derive(Clone, Copy)]
+struct Times {
+    changed: i128,
+    modified: i128,
+}
+
+impl Parents {
+    /// Call it before the sandbox hides them.
+    pub fn open(slot: &Path) -> io::Result<Self> {
+        let open = |path| File::options().read(true).custom_flags(libc::O_PATH).open(path);
+        // No rename leaves a file system, and one that is further up may be a share that hangs.
+        let device = slot.metadata()?.dev();
+        let near =
+            slot.ancestors().take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device));
+        near.map(open).collect::<io::Result<_>>().map(Self)
+    }
+}
+
+impl MoveCheck {
+    pub fn new(parents: &Parents) -> Self {
+        let nanos = |s: i64, ns: i64| i128::from(s) * 1_000_000_000 + i128::from(ns);
+        let times = |folder: &File| {
+            let it = folder.metadata().ok()?;
+            Some(Times {
+                changed: nanos(it.ctime(), it.ctime_nsec()),
+                modified: nanos(it.mtime(), it.mtime_nsec()),
+            })
+        };
+        Self(parents.0.iter().map(times).collect())
+    }
+
+    /// Since the last call.
+    pub fn has_moved(&mut self, parents: &Parents) -> bool {
+        let before = std::mem::replace(self, Self::new(parents));
+        before.0.windows(2).zip(self.0.windows(2)).any(|times| {
+            matches!(times, ([Some(was), Some(above_was)], [Some(is), Some(above_is)])
+                if is.changed != was.changed
+                    && is.changed != is.modified
+                    && above_is.modified != above_was.modified
+                    && above_is.modified + AT_ONCE_NS >= is.changed)
+        })
+    }
+}
