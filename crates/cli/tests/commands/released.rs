@@ -22,7 +22,9 @@ const V0_1: &str = "8d14afa";
 const V0_2: &str = "4b546fb";
 const V0_3: &str = "b077754";
 const V0_4: &str = "3df5ca70";
-const RELEASES: [&str; 5] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4];
+/// The first to write format 5.
+const FORMAT_5: &str = "ddc48bfc";
+const RELEASES: [&str; 6] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4, FORMAT_5];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -59,7 +61,7 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    for release in [V0_1, V0_2, V0_3, V0_4] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["small", "failed", "large"] {
@@ -77,7 +79,7 @@ fn released_proofs_vouch_for_what_is_fetched_today() {
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    for release in [V0_1, V0_2, V0_3, V0_4] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         let unsent = saved(&old, "unsent.json");

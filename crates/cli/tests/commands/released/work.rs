@@ -1,15 +1,19 @@
-//! What 0.4.0 ran is not run again, and what it left is answered.
+//! What a release ran is not run again, and what it left is answered.
 
 use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
-use super::{V0_4, start_fleet, start_relay, unpack};
+use super::{FORMAT_5, V0_4, start_fleet, start_relay, unpack};
 use crate::harness::{Scratch, eventually};
 
 #[test]
 fn its_sheets_are_resumed_with_or_without_keys() {
-    let (old, listen) = unpack(V0_4);
+    [V0_4, FORMAT_5].into_iter().for_each(resume_sheets);
+}
+
+fn resume_sheets(release: &str) {
+    let (old, listen) = unpack(release);
     let (_relay, _worker) = (start_relay(&old, listen), old.spawn("worker run --dir pcr"));
     let digests = |lines: &str| {
         let mut all = Vec::from_iter(jobs(lines).map(|job| job["outcome_digest"].to_string()));
@@ -24,10 +28,10 @@ fn its_sheets_are_resumed_with_or_without_keys() {
 
 #[test]
 fn its_left_requests_and_cancel_are_answered() {
-    let (old, listen) = unpack(V0_4);
-    let _relay = start_relay(&old, listen);
-    let _workers = start_fleet(&old);
-    name_the_coordinator(&old, "seq");
+    in_each_fleet(expect_answers);
+}
+
+fn expect_answers(old: &Scratch) {
     for (left, state) in jobs(&old.read("left.jsonl")).zip(["succeeded", "succeeded", "cancelled"])
     {
         let until = humantime::parse_rfc3339(left["may_start_until"].as_str().unwrap()).unwrap();
@@ -39,10 +43,10 @@ fn its_left_requests_and_cancel_are_answered() {
 
 #[test]
 fn its_fleets_keys_stay_spent() {
-    let (old, listen) = unpack(V0_4);
-    let _relay = start_relay(&old, listen);
-    let _workers = start_fleet(&old);
-    name_the_coordinator(&old, "seq");
+    in_each_fleet(expect_spent_keys);
+}
+
+fn expect_spent_keys(old: &Scratch) {
     for (worker, key) in [("pcr", "FC1"), ("seq", "FC2"), ("pcr", "FC3"), ("seq", "FC3")] {
         old.run_as("admin", &format!("run {worker} reagent --key {key}")).exits(16);
     }
@@ -68,6 +72,18 @@ fn so_do_those_of_a_worker_that_stays_off() {
     }
     old.run_as("eve", &format!("add pcr {}", old.read("pcr-address")));
     assert_eq!(old.run_as("eve", "tasks pcr --json").json(), json!([]));
+}
+
+fn in_each_fleet(check: fn(&Scratch)) {
+    for release in [V0_4, FORMAT_5] {
+        let (old, listen) = unpack(release);
+        let _relay = start_relay(&old, listen);
+        let _workers = start_fleet(&old);
+        if release == V0_4 {
+            name_the_coordinator(&old, "seq");
+        }
+        check(&old);
+    }
 }
 
 fn name_the_coordinator(old: &Scratch, worker: &str) {
