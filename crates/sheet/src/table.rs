@@ -92,6 +92,16 @@ fn titles(text: &str, table: &Table, wanted: &Wanted) -> Vec<Result<Entry, Probl
     let entry = |record: Record| {
         let first = record.first().unwrap_or_default().into();
         if record.is_comment() {
+            let count = |it| wanted.fit(it).map(|(_, count)| count);
+            let differs = table.header.headings().any(|it| !it.is_empty() && !record.has(it));
+            if count(&record) >= count(&table.header) && differs {
+                let why = format!(
+                    "it looks like the header, and so does row {}; remove its '#' if it is, and \
+                     otherwise the whole row",
+                    table.header.number
+                );
+                return Err(Problem::in_row(record.number, why));
+            }
             return Ok(Entry::Comment(record.number, first));
         }
         let is_left_out = wanted.columns.section.is_some() && record.number < table.start;
@@ -162,6 +172,16 @@ fn entry(headings: &[(&str, bool)], separator: char, record: Record) -> Result<E
         let why =
             "the row ends before this column; if the cell is meant to be empty, add its separator";
         return Err(Problem::in_cell(number, &column(record.cells.len()), why));
+    }
+    // So does a cell too many, which empty last columns would hide.
+    if ![width, headings.len()].contains(&record.cells.len()) {
+        let why = format!(
+            "it has {} cells and the header has {}, so values may be in the wrong columns; put \
+             quotes around a value that holds the separator, name every column, or remove a spare separator",
+            record.cells.len(),
+            headings.len()
+        );
+        return Err(Problem::in_row(number, why));
     }
     let mut line = Line { number, has_semicolons: separator == ';', ..Line::default() };
     for (index, (&(name, is_repeated), cell)) in headings.iter().zip(record.cells).enumerate() {
