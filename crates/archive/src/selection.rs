@@ -95,7 +95,8 @@ impl Picker<'_> {
             let first = files.partition_point(|entry| entry.path < prefix);
             let inside = files[first..].iter().take_while(|entry| entry.path.starts_with(&prefix));
             for (member, entry) in (STREAM_NAMES.len() + first..).zip(inside) {
-                if self.picked.insert(member) && entry.kind == Kind::Link {
+                self.picked.insert(member);
+                if entry.kind == Kind::Link {
                     reached.extend(self.walk(&entry.path));
                 }
             }
