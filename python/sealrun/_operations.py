@@ -324,8 +324,9 @@ def _described(job: Job) -> Job:
             "is empty though its result is not; `fetch` saves it"
         )
         warnings.warn(message, ResultWarning, stacklevel=2)
-    if job.lost and not job.listed:
-        message = f"the result of job {job.job[:12]} was lost, so its text and `files` are empty"
+    if (job.lost or (job.expired and job.started is not False)) and not job.listed:
+        fate = "was lost" if job.lost else "was deleted" if job.deleted else "has expired"
+        message = f"the result of job {job.job[:12]} {fate}, so its text and `files` are empty"
         warnings.warn(message, ResultWarning, stacklevel=2)
     # Any other state raises, or is looked into anyway.
     if job.state == "succeeded" and job.note:

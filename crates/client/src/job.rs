@@ -77,6 +77,12 @@ pub struct Job {
     pub waiting: Option<String>,
     /// It came from an identity that has been replaced. See [`crate::Client::release`].
     pub suspended: bool,
+    /// The worker has just said that it has no record of it.
+    #[serde(skip)]
+    pub is_missing: bool,
+    /// Its receipt was in the home before this client asked.
+    #[serde(skip)]
+    pub was_accepted: bool,
     pub cancel_requested: bool,
     pub upload: Option<Upload>,
     pub submitted_at: Option<Time>,
@@ -199,6 +205,8 @@ impl Job {
             task: content.and_then(|body| body.task()).map(Into::into),
             params: content.map(|body| body.params.clone()).unwrap_or_default(),
             sources: content.map(|body| Input::all(body, entry)).unwrap_or_default(),
+            is_missing: entry.hint == Some(Hint::Missing),
+            was_accepted: entry.receipt.is_some() && !entry.is_receipt_new,
             cancel_requested: entry.cancel,
             cancel_left: entry.is_cancel_left() && entry.is_open(),
             deleted: entry.deleted,
@@ -317,6 +325,7 @@ impl Job {
                                 [all.stdout, all.stderr].map(|it| Some(it).filter(is_known)),
                                 &all.files,
                             );
+                            self.listed = [all.stdout, all.stderr].iter().all(is_known);
                         }
                     }
                     Some(Payload::Blob(blob)) => self.result_bytes = Some(blob.len),

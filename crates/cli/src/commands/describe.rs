@@ -78,7 +78,7 @@ pub fn next_step(job: &Job) -> Option<String> {
             "the worker reads the cancel when it returns, and `sealrun wait {id}` gives its answer; \
              until then, do not run this work elsewhere"
         ),
-        JobState::Pending if is_left(job) => format!(
+        JobState::Pending if is_left(job) && !job.is_missing => format!(
             "it is not accepted yet, and needs nothing more from this machine; `sealrun wait {id}` \
              collects it, and `sealrun cancel {id}` stops it"
         ),
@@ -156,8 +156,12 @@ pub fn next_step(job: &Job) -> Option<String> {
 
 /// Whether a request or a cancel of this home waits for a command to send it.
 pub fn is_unsent(job: &Job) -> bool {
+    is_unanswered(job) && !is_left(job)
+}
+
+pub fn is_unanswered(job: &Job) -> bool {
     let is_pending = job.state == JobState::Pending && job.submitted_at.is_some();
-    (is_pending || (job.cancel_requested && !job.state.is_over())) && !is_left(job)
+    is_pending || (job.cancel_requested && !job.state.is_over())
 }
 
 /// Points out such jobs, if there are any.

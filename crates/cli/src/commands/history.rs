@@ -31,6 +31,9 @@ pub async fn list(
     if silent.is_empty() {
         return Ok(ExitCode::SUCCESS);
     }
-    output::note(format_args!("no answer from {}, whose jobs are not listed", silent.join(", ")));
+    output::note(format_args!(
+        "no answer from {}, whose jobs are not listed; `sealrun workers` shows if one is off, or gives you no grant",
+        silent.join(", ")
+    ));
     Ok(JobState::Pending.exit_code().into())
 }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use sealrun_client::{Client, Error, Given, Job, JobState, Saved, Spec};
+use sealrun_protocol::JobId;
 use sealrun_protocol::job::Params;
-use sealrun_protocol::{JobId, Now};
 
 use super::{about, collect, describe};
 use crate::output::{self, Format, TaskOutput};
@@ -97,18 +97,17 @@ pub async fn run(
     format: Format,
 ) -> Result<ExitCode> {
     let stop = to.limit.start(client)?;
-    let (began, keyed) = (Now::system().wall_ms, request.key.is_some());
-    let leaves = request.leave;
+    let (keyed, leaves) = (request.key.is_some(), request.leave);
     let id = send(client, request, to.out.clone(), &stop).await?;
     if leaves {
         follow(client, id, client.leave(id), &stop).await?;
     }
     let job = about(client, id, finish(client, id, to, &stop, format).await).await?;
-    let is_earlier = job.job != job.request || job.submitted_at.is_some_and(|at| at.0 < began);
+    let is_earlier = job.job != job.request || job.was_accepted;
     if keyed && is_earlier && job.state != JobState::Conflict {
         let ended = job.ended_at.map(|at| format!(", which ended {}", text::relative(at.0)));
         output::note(format_args!("  the key led to an earlier job{}", ended.unwrap_or_default()));
-        if job.state.is_over() && job.submitted_at.is_some_and(|at| at.0 < began) {
+        if job.state.is_over() && job.was_accepted && job.submitted_at.is_some() {
             output::note("  if the lab has freed the key for a second run, add --again");
         }
     }
@@ -241,12 +240,19 @@ pub async fn delete(client: &Client, job: Reference, format: Format) -> Result<(
 pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result<ExitCode> {
     let stop = limit.start(client)?;
     let mut jobs = client.jobs(0).await?;
-    jobs.retain(describe::is_unsent);
+    jobs.retain(describe::is_unanswered);
     client.resume().await?;
+    let mut confirmed = HashSet::new();
     for job in &mut jobs {
-        let (id, cancels) = (job.request, job.cancel_requested);
-        let answer =
-            async { if cancels { client.wait(id).await } else { client.accepted(id).await } };
+        let (id, cancels, is_left) = (job.request, job.cancel_requested, describe::is_left(job));
+        let answer = async {
+            match (is_left, cancels) {
+                // The mirrors may have lost it.
+                (true, _) => client.leave(id).await.inspect(|_| _ = confirmed.insert(id)),
+                (false, true) => client.wait(id).await,
+                (false, false) => client.accepted(id).await,
+            }
+        };
         *job = follow(client, id, answer, &stop).await?;
     }
     // A request and a cancel of its key end as one job.
@@ -257,7 +263,8 @@ pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result
     }
     show(client, &jobs, Given::Output, format)?;
     let is_done = |job: &Job| {
-        if job.cancel_requested { job.outcome_digest.is_some() } else { is_accepted(job) }
+        describe::is_left(job) && confirmed.contains(&job.request)
+            || if job.cancel_requested { job.outcome_digest.is_some() } else { is_accepted(job) }
     };
     let undone: Vec<_> = jobs.iter().filter(|job| !is_done(job)).collect();
     undone.iter().for_each(|job| output::note(describe::verdict(job)));

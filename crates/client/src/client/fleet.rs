@@ -1,10 +1,10 @@
 //! Naming a fleet's workers, and asking them whether they have its roster.
 
 use super::Client;
-use crate::{Error, Filter, Fleet, Job, Result, core::Record, fleet::BRIEF_PATIENCE};
+use crate::{Error, Filter, Fleet, Job, PlanError, Result, core::Record, fleet::BRIEF_PATIENCE};
 use futures_util::future::join_all;
 use sealrun_protocol::{
-    Address, Rng,
+    Address, Now, Rng,
     coordinator::{Answer, Call, Question},
     fleet::{Kind, Mark, Report},
     message::{ClientMessage, WorkerMessage},
@@ -34,7 +34,7 @@ impl Client {
     }
 
     /// As [`Client::history`], of every worker in this home's fleets or named in it. Also names
-    /// those that did not answer, and whose jobs are therefore missing.
+    /// those that did not answer or would not tell, and whose jobs are therefore missing.
     pub async fn history_everywhere(
         &self,
         filter: Filter,
@@ -54,7 +54,9 @@ impl Client {
         let (mut jobs, mut silent) = (Vec::new(), Vec::new());
         for (name, answer) in join_all(BTreeMap::from_iter(workers).into_iter().map(ask)).await {
             match answer {
-                None | Some(Err(Error::Unreachable { .. })) => silent.push(name),
+                None | Some(Err(Error::Unreachable { .. } | Error::Denied(..))) => {
+                    silent.push(name)
+                }
                 Some(answer) => jobs.extend(answer?),
             }
         }
@@ -145,6 +147,24 @@ impl Client {
             if records.is_empty() { Ok(()) } else { transaction.commit(records) }
         })
         .await
+    }
+
+    /// Nobody is there to refuse a request that is left for a worker which its fleet has removed.
+    pub(super) fn refuse_removed(&self, worker: Address) -> Result<()> {
+        let state = self.state();
+        let (book, is_off) = (state.core.book(), state.core.is_off(worker, Now::system()));
+        let own = book.worker(worker).and_then(|it| it.card.as_ref()?.fleet).filter(|_| is_off);
+        let (Some(own), name) = (own, book.name_of(worker)) else { return Ok(()) };
+        drop(state);
+        let has_removed = |fleet: &Fleet| {
+            fleet.address() == own
+                && fleet.roster().name_of(Kind::Worker, worker).is_some()
+                && fleet.workers().all(|(_, at)| at != worker)
+        };
+        match Fleet::all(self.home())?.iter().any(has_removed) {
+            true => Err(PlanError::Removed(name).into()),
+            false => Ok(()),
+        }
     }
 
     fn patience_with(&self, fleet: &Fleet) -> Duration {

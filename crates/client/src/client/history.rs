@@ -1,7 +1,7 @@
 //! The jobs that a worker has for this user, wherever they were submitted.
 
 use super::Client;
-use crate::{Job, JobState, Result, Time, core::Book, job::SUSPENDED};
+use crate::{Error, Job, JobState, Result, Time, core::Book, job::SUSPENDED};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
@@ -21,6 +21,11 @@ impl Client {
         let all = Query { filter, before: None, after_entry: 0 };
         if let Some(after_entry) = self.read_pages(worker, all, limit, &mut jobs).await? {
             self.read_pages(worker, Query { after_entry, ..all }, limit, &mut jobs).await?;
+        }
+        // The worker tells an identity with no grant that it has no jobs.
+        if self.grant(worker).is_none() {
+            let why = "this identity has no grant there, so it cannot list its jobs";
+            return Err(Error::Denied(self.state().core.book().name_of(worker), why.into()));
         }
         stream::iter(jobs.into_values()).then(|job| self.look_elsewhere(job)).try_collect().await
     }

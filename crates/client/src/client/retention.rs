@@ -104,7 +104,9 @@ impl Client {
     pub fn expiring(&self, within: Duration) -> Vec<Job> {
         let (state, soon) = (self.state(), from_now(within));
         let book = state.core.book();
-        let is_expiring = |job: &JobId| book.expiry_ms(*job).is_some_and(|at| soon.contains(&at));
+        let is_expiring = |job: &JobId| {
+            book.expiry_ms(*job).is_some_and(|at| is_due(&soon, at, book.is_open(*job)))
+        };
         listed(book).filter(is_expiring).filter_map(|job| state.view(job)).collect()
     }
 
@@ -112,7 +114,8 @@ impl Client {
     pub async fn load_expiring(&self, within: Duration, limit: usize) -> Result<usize> {
         self.look(move |transaction| {
             let soon = from_now(within);
-            let jobs = transaction.parked(|row| soon.contains(&row.expiry_ms))?;
+            let jobs = transaction
+                .parked(|row| row.expiry_ms > 0 && is_due(&soon, row.expiry_ms, row.is_open))?;
             jobs.iter().take(limit).try_for_each(|job| transaction.recall(*job))?;
             Ok(jobs.len().saturating_sub(limit))
         })
@@ -132,6 +135,17 @@ impl Client {
             self.query(worker, ClientMessage::Tasks).await;
         }
         self.job(job.request).await
+    }
+
+    /// The home drops a small result some time after it was saved, but its lab may keep it for longer.
+    pub(super) async fn restore_text(&self, job: &mut Job) {
+        let is_abridged =
+            self.state().core.book().job(job.job).is_some_and(|it| it.abridged().is_some());
+        if is_abridged
+            && let Some(Ok(now)) = self.briefly(job.worker_address, self.ask_if_kept(job)).await
+        {
+            *job = now;
+        }
     }
 
     /// Tells a result that is gone for good from one that cannot be had at present.
@@ -171,6 +185,11 @@ fn owes_much(book: &Book) -> bool {
     let owed = book.jobs().into_iter().filter(|(_, entry)| entry.is_unreported());
     let sizes = Vec::from_iter(owed.map(|(_, entry)| entry.saved_bytes()));
     sizes.len() > 1 && sizes.iter().sum::<usize>() > MAX_UNREPORTED_BYTES
+}
+
+/// An open job's expiry is only the earliest, since it may have waited or run for any time.
+fn is_due(soon: &RangeInclusive<u64>, expiry_ms: u64, is_open: bool) -> bool {
+    soon.contains(&expiry_ms) || is_open && expiry_ms < *soon.start()
 }
 
 fn from_now(span: Duration) -> RangeInclusive<u64> {

@@ -262,6 +262,8 @@ impl Client {
             tasks.insert(&spec.task);
             keys.extend(spec.key.as_deref());
         }
+        let leaving =
+            &BTreeSet::from_iter(specs.iter().filter(|it| it.leave).map(|it| &*it.worker));
         let mut prepared = Vec::new();
         for (name, (index, tasks, keys)) in wanted {
             prepared.push(async move {
@@ -269,6 +271,9 @@ impl Client {
                 self.freshen(worker, &Vec::from_iter(tasks))
                     .await
                     .map_err(Error::at_index(index))?;
+                if leaving.contains(name) {
+                    self.refuse_removed(worker).map_err(Error::at_index(index))?;
+                }
                 self.learn_keys(worker, &keys).await;
                 Ok((name.to_string(), worker))
             });

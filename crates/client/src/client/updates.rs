@@ -253,12 +253,14 @@ impl Updates {
                 return None;
             }
         }
-        let (is_large, job) = (entry.blob().is_some(), state.view(id)?);
+        let job = state.view(id)?;
+        let is_unlisted =
+            entry.blob().is_some() || entry.abridged().is_some() && job.lacks_listing();
         drop(state);
         if !is_done && !job.contradiction {
             return Some(Ok(job));
         } else if job.frees_key()
-            || (is_large && self.goal == Goal::Described && !job.contradiction)
+            || (is_unlisted && self.goal == Goal::Described && !job.contradiction)
         {
             self.list(job);
             return None;
@@ -272,6 +274,7 @@ impl Updates {
         self.unlisted.insert(job.request);
         let client = self.client.clone();
         let listing = async move {
+            client.restore_text(&mut job).await;
             client.describe_result(&mut job).await;
             (job.request, client.look_elsewhere(job).await)
         };

@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys, codec,
-    job::{Payload, Request, Statement, Verdict},
+    job::{KeyScope, Payload, Request, Statement, Verdict},
     job_key::{Case, alike, form},
     limits::RETENTION_MS,
     message::{Card, TaskInfo},
@@ -174,9 +174,23 @@ impl Book {
             Some((Verdict::Claimed(..), asked)) => {
                 return fleet_of(next).is_none_or(|it| fleet_of(asked) != Some(it));
             }
+            Some((Verdict::Unknown(_), _)) => self.later_holder(job).unwrap_or(job),
             _ => self.job(job).and_then(Entry::alias).unwrap_or(job),
         };
         self.job(holder).is_none_or(|entry| !entry.never_started())
+    }
+
+    /// A job that found the key of this unaccepted request unspent, and spent it for everybody, in the
+    /// ledger in which that would have.
+    fn later_holder(&self, job: JobId) -> Option<JobId> {
+        let entry = self.job(job).filter(|it| it.receipt.is_none() && it.needed_key())?;
+        let epoch = |entry: &Entry| entry.request.as_ref().map(|(request, _)| request.epoch);
+        let holder = self.keyed(entry.worker, entry.key.as_ref()?).find(|(_, it)| {
+            it.key_scope() == Some(KeyScope::Worker)
+                && epoch(it) == epoch(entry)
+                && self.age_rank(it) > self.age_rank(entry)
+        });
+        holder.map(|(job, _)| job)
     }
 
     /// A job at another worker that may have consumed what this key names. The jobs with the key's

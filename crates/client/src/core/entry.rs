@@ -51,6 +51,8 @@ pub struct Entry {
     pub(super) lacks_inputs: bool,
     /// Whether this process has added what its history knows. It is not saved.
     pub recalled: bool,
+    /// Whether its receipt first came to this process. It is not saved.
+    pub is_receipt_new: bool,
     pub hint: Option<Hint>,
     /// The worker's own words on what holds the job up. They last until the next hint.
     pub waiting: Option<Delay>,

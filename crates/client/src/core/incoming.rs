@@ -156,6 +156,7 @@ impl Core {
         let held = signed.clone().into();
         if entry.is_news(&statement, &held) {
             let before = entry.fact_before(&statement.verdict);
+            entry.is_receipt_new |= statement.verdict == Verdict::Accepted;
             if entry.key.is_none()
                 && matches!(statement.verdict, Verdict::Ended(_))
                 && let Some(peer) = self.peers.get_mut(&worker).filter(|peer| !peer.absent)

@@ -54,6 +54,10 @@ pub enum PlanError {
     #[error("this worker does not allow you to run anything; ask its owner for an invitation")]
     NotAllowed,
     #[error(
+        "its fleet has removed the worker {0}, so a job that is left for it would never run; choose another"
+    )]
+    Removed(String),
+    #[error(
         "an identical request is still open as job {0}, or has ended unseen, and may have started; \
          wait for that job or fetch it, or say `again` (--again) if a second run is meant"
     )]
@@ -105,7 +109,7 @@ impl PlanError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoCard => "unreachable",
-            Self::NotAllowed => "not_allowed",
+            Self::NotAllowed | Self::Removed(_) => "not_allowed",
             Self::AlreadyOpen(_) => "already_open",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
@@ -325,10 +329,11 @@ impl Core {
     }
 
     /// Whether a second request for a keyed job is safe. It is if the ledger that will judge it is
-    /// the one in which the first would have spent the key.
+    /// the one in which the first would have spent the key. A reagent's is the same under any grant.
     fn may_follow(&self, job: JobId) -> bool {
         self.keyed_under(job).is_some_and(|(first, card)| {
-            (card.epoch, card.grant) == (first.epoch, Some(first.grant))
+            let is_shared = first.key_status == Some(KeyStatus::Needed);
+            card.epoch == first.epoch && card.grant.is_some_and(|it| is_shared || it == first.grant)
         })
     }
 

@@ -394,8 +394,8 @@ impl<D: Disk> Worker<D> {
         Ok(self.journal.result(seq, index)?.map_or(0, |result| result.len()))
     }
 
-    /// Deposits the answer to a left request that was turned away, without which its user could
-    /// leave it again in vain. Returns whether that is still to be done.
+    /// Deposits the answer to a request that was turned away, without which its user could
+    /// leave it in vain. Returns whether that is still to be done.
     pub(super) fn owes_refusal(&mut self, job: JobId) -> Result<bool> {
         let is_owed = |state: &State| {
             state.jobs.get(&job).is_some_and(|known| known.phase == Phase::Settled)

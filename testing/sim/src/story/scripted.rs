@@ -8,6 +8,7 @@ mod moves;
 mod outputs;
 mod placement;
 mod repairs;
+mod repeats;
 mod saved_results;
 mod settings;
 mod snapshots;

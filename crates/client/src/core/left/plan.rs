@@ -30,7 +30,7 @@ impl Core {
     }
 
     /// Whether a request that is to be left will have no answer for now.
-    pub(in crate::core) fn is_off(&self, worker: Address, now: Now) -> bool {
+    pub(crate) fn is_off(&self, worker: Address, now: Now) -> bool {
         self.is_absent(worker)
             || self.is_silent(worker, now)
             || self.card_age(worker, now).is_none()
