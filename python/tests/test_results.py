@@ -1,6 +1,8 @@
 """Files in, files and logs out, and proofs."""
 
+import fcntl
 import os
+import threading
 import time
 from pathlib import Path
 
@@ -39,6 +41,17 @@ def test_a_large_result_with_no_key_expires_until_it_is_fetched(
     assert (job.expires_at is not None) == (size > 100_000)
     client.fetch(job, tmp_path / "out")
     assert client.attach(job).expires_at is None
+
+
+def test_a_result_that_was_fetched_in_a_busy_home_does_not_expire(
+    client: sealrun.Client, home: Path, script: Script, tmp_path: Path
+) -> None:
+    job = client.run("lab", "script", script("head -c 200000 /dev/urandom > data"))
+    with (home / "outbox/.lock").open("rb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        threading.Timer(1, lock.close).start()
+        client.fetch(job, tmp_path / "out")
+        assert client.attach(job).expires_at is None
 
 
 def test_no_part_of_a_proof_can_be_changed(client: sealrun.Client, script: Script) -> None:

@@ -526,14 +526,18 @@ fn a_lost_laptop_reads_nothing_once_it_is_replaced() {
     lab.run_as("bob", "run seq use name=a --key K").exits(0);
     let count = |home| {
         lab.change("owner", "status");
-        lab.run_as(home, "jobs --worker seq --json").exits(0).json().as_array().unwrap().len()
+        let listed = lab.run_as(home, "jobs --worker seq --json");
+        if listed.json()["error"]["code"] == "denied" {
+            return None;
+        }
+        Some(listed.exits(0).json().as_array().unwrap().len())
     };
     let invitation = lab.run("fleet invite bob --replace --group idle").line();
-    assert_eq!(count("bob"), 0);
+    assert_eq!(count("bob"), None);
     lab.run_as("new-laptop", &format!("join {invitation}")).exits(0);
-    assert_eq!(["bob", "new-laptop"].map(count), [0, 0]);
+    assert_eq!(["bob", "new-laptop"].map(count), [None, None]);
     lab.change("owner", "allow idle");
-    assert_eq!(["bob", "new-laptop"].map(count), [0, 1]);
+    assert_eq!(["bob", "new-laptop"].map(count), [None, Some(1)]);
     lab.run_as("new-laptop", "run seq use name=a --key K").exits(0);
     assert_eq!((lab.uses("a"), lab.users("seq")), (1, vec!["admin".into(), "bob".into()]));
 }

@@ -43,6 +43,10 @@ impl Client {
             on_thread(move || names.sync(&dir).at(&dir)).await?;
         }
         self.saved(job.job);
+        // Otherwise the caller's next look could still say that it expires.
+        if job.expires_at.is_some() {
+            self.collect_handed().await;
+        }
         self.note_returned(&job, Given::Files);
         Ok(saved)
     }

@@ -67,7 +67,7 @@ impl Client {
     }
 
     /// After a failure, the worker only keeps the results for longer.
-    async fn collect_handed(&self) {
+    pub(super) async fn collect_handed(&self) {
         match self.transact(|transaction| transaction.collect()).await {
             Ok(true) => self.send(),
             Ok(false) | Err(Error::Locked(_)) => {}
