@@ -1,5 +1,7 @@
 # A result that was just fetched is still said to expire
 
+**Found by** a Python test, during [the parked work](../parked-work.md).
+
 **How it showed.** On a busy machine, `attach` straight after `fetch` once gave the job an `expires_at`.
 
 **Cause.** The client recorded in the background that the result was saved, so the next call could look first.
