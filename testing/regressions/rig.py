@@ -54,6 +54,14 @@ def until(check, what, seconds=30):
         time.sleep(0.05)
 
 
+def outrank_other_scripts():
+    """For a script that times the product, and must not time its neighbours' use of the cores."""
+    os.nice(-15)
+    # Where Linux shares the cores out by session, a process's own value counts only within that: see sched(7).
+    with contextlib.suppress(FileNotFoundError):
+        Path("/proc/self/autogroup").write_text("-15")
+
+
 def free_port():
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))

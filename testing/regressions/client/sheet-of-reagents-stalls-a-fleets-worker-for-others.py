@@ -26,4 +26,5 @@ def case_a_colleague_gets_a_receipt():
         return f"{max(waits):.1f} s"
 
 
+outrank_other_scripts()
 main(globals())

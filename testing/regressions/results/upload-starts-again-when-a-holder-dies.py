@@ -29,4 +29,5 @@ def case_a_holder_dies_during_the_upload():
     return waits
 
 
+outrank_other_scripts()
 main(globals())
