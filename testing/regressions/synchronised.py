@@ -9,6 +9,14 @@ def rsync(source, target, *options):
     subprocess.run(["rsync", "-au", *options, f"{source}/", target], check=True)
 
 
+def date_alike(laptop: Path, home: Path) -> None:
+    """As if all since the copy had happened within one second, which a busy machine cannot promise."""
+    for copy in laptop.glob("outbox/*"):
+        for original in home.glob(f"outbox/{copy.name.partition('@')[0]}*"):
+            second = original.stat().st_mtime_ns // 10**9 - CONTROL
+            os.utime(copy, (second, second))
+
+
 @contextlib.contextmanager
 def taken_back(*command, options=()):
     """The command runs FC1 just after the home was copied to `laptop`. It must have run once in the end."""
@@ -19,11 +27,7 @@ def taken_back(*command, options=()):
         rig.cli("run", "w", "spend", "tag=earlier")
         rsync(home, laptop)
         rig.cli(*command)
-        # As if all of that had happened within one second, which a busy machine cannot promise.
-        for copy in laptop.glob("outbox/*"):
-            if (original := home / "outbox" / copy.name).exists():
-                second = original.stat().st_mtime_ns // 10**9 - CONTROL
-                os.utime(copy, (second, second))
+        date_alike(laptop, home)
         rsync(laptop, home, *options), rsync(home, laptop, *options)
         yield rig
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")

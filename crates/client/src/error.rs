@@ -145,6 +145,11 @@ pub enum Error {
     )]
     Damaged { path: PathBuf, offset: u64 },
     #[error(
+        "all or part of {0:?} is missing from the outbox, so work that was sent could be sent again. \
+         Let any copy of this home finish, or put that file back. If it is lost, run `sealrun repair`"
+    )]
+    Incomplete(PathBuf),
+    #[error(
         "the time ran out while another process had {0:?} locked. It may be suspended, as by Ctrl-Z: \
          let it go on or end it, and try again"
     )]
@@ -208,7 +213,7 @@ impl Error {
             Self::Lost(_) => "lost",
             Self::NotOurs(_) => "not_ours",
             Self::Contradiction(_) => "contradiction",
-            Self::Damaged { .. } => "damaged_outbox",
+            Self::Damaged { .. } | Self::Incomplete(_) => "damaged_outbox",
             Self::Locked(_) | Self::Unsaved(_) => "home_locked",
             Self::NoLocks { .. } => "no_locks",
             Self::BadProof(_) => "bad_proof",

@@ -167,7 +167,7 @@ async fn ensure_nothing_left(old: &Client, fleets: &[Fleet]) -> Result<()> {
 /// After [`Error::Damaged`], keeps every record that is readable. Returns how many bytes were not.
 pub fn repair(dir: &Path) -> Result<u64> {
     let folder = sealrun_storage::folder::RealFolder::at(Home::open(dir)?.outbox_dir());
-    outbox::repair(&*folder)
+    outbox::repair(folder)
 }
 
 pub(crate) async fn invited_home(

@@ -9,6 +9,13 @@ pub fn crc32(parts: &[&[u8]]) -> u32 {
     hasher.finalize()
 }
 
+/// The CRC-32 of what had the `earlier` one, and then these bytes.
+pub fn crc32_after(earlier: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(earlier);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
 pub fn crc32_be(bytes: &[u8]) -> [u8; 4] {
     crc32(&[bytes]).to_be_bytes()
 }

@@ -61,7 +61,7 @@ async fn examine_user(dir: &Path) -> Vec<Finding> {
             known.waiting.as_ref().map(|why| warning(&check, format!("waiting for {why}"))),
         );
     }
-    match client.jobs(0).await {
+    match client.check_complete().await.and(client.jobs(0).await) {
         Ok(open) => findings.extend(describe::unsent(&open).map(|text| warning("requests", text))),
         Err(error) => findings.push(finding("requests", Err(error.into()))),
     }

@@ -57,7 +57,7 @@ use tokio::{runtime::Handle, sync::Notify};
 
 /// A user's handle on their workers and jobs. Clones share everything.
 ///
-/// It has no thread of its own, holds one file, and dials the relay when it first needs to.
+/// It has no thread of its own, holds two files, and dials the relay when it first needs to.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>, /** See [`Client::within`]. */ Option<Instant>);
 
@@ -176,6 +176,11 @@ impl Client {
             }
             closed => closed,
         }
+    }
+
+    /// Fails if the outbox is known to lack a file, as a submission then would.
+    pub async fn check_complete(&self) -> Result<()> {
+        self.look(|transaction| transaction.check_complete()).await
     }
 
     /// Dials now, however long the link meant to wait.

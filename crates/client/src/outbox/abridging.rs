@@ -3,7 +3,7 @@
 //! A segment keeps its name and all its jobs. So it does not matter which version a tool keeps, or in
 //! what order it copies files. For the same reason a day is an empty file.
 
-use super::{HEADER_BYTES, Locked, Outbox, Segment, index, segment, spares};
+use super::{HEADER_BYTES, Locked, Outbox, Segment, index, segment};
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::JobId;
 
@@ -35,8 +35,7 @@ impl Locked<'_> {
         let Outbox { dir, survey, history, segment: own, name: own_name, .. } = &mut *self.outbox;
         *history = None;
         for name in names {
-            let (old, mut body, mut is_shorter) =
-                (Segment::open(&**dir, &name)?, Vec::new(), false);
+            let (old, mut body, mut is_shorter) = (Segment::open(dir, &name)?, Vec::new(), false);
             // Any other may be part of a longer file on another machine, and must not replace that.
             if !survey.is_final(&name, old.extent()?) {
                 continue;
@@ -49,10 +48,9 @@ impl Locked<'_> {
             // Not every file system on Windows can replace a file that is open.
             drop(old);
             if is_shorter && !scan.is_torn {
-                spares::discard(&**dir, &name);
-                Segment::create_from(&**dir, &name, body)?;
-                survey.note_final(&name, segment::Extent::of(&**dir, &name)?);
-                index::sweep(&**dir, |segment, _| segment == name.to_string());
+                Segment::abridge(dir, &name, body)?;
+                survey.note_final(&name, segment::Extent::of(dir, &name)?);
+                index::sweep(dir, |segment, _| segment == name.to_string());
             }
         }
         own.sync()?;

@@ -4,7 +4,7 @@
 //! and may be the only copy of a result or a proof.
 
 use super::{
-    Name,
+    Files, Name,
     index::{self, Index, Row, offset, row, tag},
     large::{Large, locate},
     segment::{HEADER_BYTES, Segment},
@@ -15,7 +15,6 @@ use crate::{
 };
 use itertools::Itertools;
 use sealrun_protocol::{Hash, JobId};
-use sealrun_storage::folder::Folder;
 use std::{
     cell::{Cell, OnceCell},
     cmp::Reverse,
@@ -32,7 +31,7 @@ const ROWS_PER_SEARCH: usize = 16;
 type Place = (usize, u64);
 
 pub struct History {
-    dir: Arc<dyn Folder>,
+    dir: Arc<Files>,
     indexes: Vec<(Name, Index)>,
     /// The folder's, from before the indexes were read.
     stamp: Option<SystemTime>,
@@ -49,20 +48,20 @@ pub struct History {
 
 impl History {
     /// It takes over the indexes of an `earlier` one that still serve.
-    pub fn open(dir: &Arc<dyn Folder>, active: &Name, earlier: Option<Self>) -> Result<Self> {
+    pub fn open(dir: &Arc<Files>, active: &Name, earlier: Option<Self>) -> Result<Self> {
         let stamp = dir.stamp().unwrap_or_default();
         let mut earlier = BTreeMap::from_iter(earlier.into_iter().flat_map(|it| it.indexes));
         let (mut indexes, mut made) = (Vec::new(), BTreeMap::new());
-        for name in Name::all(&**dir)?.into_iter().filter(|name| name.is_history(active)) {
+        for name in dir.segments()?.into_iter().filter(|name| name.is_history(active)) {
             let is_new = !earlier.contains_key(&name);
-            let index = Index::of(&**dir, &name, earlier.remove(&name))?;
+            let index = Index::of(dir, &name, earlier.remove(&name))?;
             if is_new && index.read_to.is_some() {
                 made.insert(name.to_string(), index.extent.to_string());
             }
             indexes.push((name, index));
         }
         if !made.is_empty() {
-            index::sweep(&**dir, |name, extent| made.get(name).is_some_and(|it| it != extent));
+            index::sweep(dir, |name, extent| made.get(name).is_some_and(|it| it != extent));
         }
         let rows: usize = indexes.iter().map(|(_, index)| index.rows.len()).sum();
         let searches_left = (rows / ROWS_PER_SEARCH).into();
@@ -79,7 +78,12 @@ impl History {
 
     /// Whether a segment may have been replaced since it was opened.
     pub fn is_stale(&self) -> bool {
-        self.has_failed.get() || self.dir.stamp().is_ok_and(|stamp| stamp != self.stamp)
+        self.has_failed.get() || self.dir.stamp().is_ok_and(|it| it.is_none() || it != self.stamp)
+    }
+
+    /// NFS shows other machines' appends only to a file that is opened anew.
+    pub fn end_turn(&self) {
+        self.open.take();
     }
 
     pub fn segments_with(&self, jobs: impl Iterator<Item = JobId>) -> BTreeSet<Name> {
@@ -137,7 +141,7 @@ impl History {
     /// All the records of each segment, oldest first.
     pub fn segments(&self) -> impl Iterator<Item = Result<Vec<Record>>> {
         self.indexes.iter().map(|(name, _)| {
-            let segment = Segment::open(&*self.dir, name)?;
+            let segment = Segment::open(&self.dir, name)?;
             let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
             Ok(records.into_iter().map(|(_, record)| record).collect())
         })
@@ -216,7 +220,7 @@ impl History {
             Some((open, segment)) if open == number => segment,
             _ => {
                 let (name, index) = &self.indexes[number];
-                let segment = Segment::open(&*self.dir, name)?;
+                let segment = Segment::open(&self.dir, name)?;
                 if !segment.begins_with(index.extent) {
                     self.has_failed.set(true);
                     return Err(segment.replaced());

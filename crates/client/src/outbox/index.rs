@@ -5,14 +5,14 @@
 //! extent, so it never serves other contents, and two machines that write one write the same bytes.
 
 use super::{
-    Name,
+    Files, Name,
     segment::{Extent, HEADER_BYTES, Segment},
 };
 use crate::Result;
 use sealrun_protocol::Hash;
 use sealrun_storage::{
     checksum::{self, crc32_le},
-    folder::{Access, Folder},
+    folder::Access,
 };
 
 const FOLDER: &str = "indexes";
@@ -30,7 +30,7 @@ pub struct Index {
 
 impl Index {
     /// Of a segment that has only grown since an `earlier` index, just the rest is read.
-    pub fn of(dir: &dyn Folder, name: &Name, earlier: Option<Self>) -> Result<Self> {
+    pub fn of(dir: &Files, name: &Name, earlier: Option<Self>) -> Result<Self> {
         let extent = Extent::of(dir, name)?;
         let earlier = match earlier {
             Some(index) if index.extent == extent => return Ok(index),
@@ -64,7 +64,7 @@ impl Index {
 }
 
 /// Removes the saved indexes that `is_stale` picks by their segment and extent.
-pub fn sweep(dir: &dyn Folder, is_stale: impl Fn(&str, &str) -> bool) {
+pub fn sweep(dir: &Files, is_stale: impl Fn(&str, &str) -> bool) {
     let folder = dir.child(FOLDER);
     for file in folder.names().unwrap_or_default() {
         if file.rsplit_once('@').is_some_and(|(segment, extent)| is_stale(segment, extent)) {

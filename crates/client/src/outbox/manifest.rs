@@ -8,7 +8,8 @@
 //! without one, all segments are merged again.
 
 use super::{
-    Parked,
+    Files, Parked,
+    missing::{Lengths, keep_longest},
     name::{Name, Writer},
     segment::{Extent, Segment},
 };
@@ -17,7 +18,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::codec;
 use sealrun_storage::{
     checksum::{self, crc32_le},
-    folder::{Access::Cached, Folder},
+    folder::Access::Cached,
 };
 use std::collections::BTreeMap;
 
@@ -54,6 +55,9 @@ pub struct Manifest {
     pub own: Name,
     #[n(1)]
     pub covered: Covered,
+    /// Every segment that was ever here. Earlier versions noted none.
+    #[n(2)]
+    pub seen: Option<Lengths>,
 }
 
 /// The writers that have a manifest among these files.
@@ -62,8 +66,24 @@ pub fn writers(files: &[String]) -> Vec<Writer> {
     parsed.filter(|(_, rest)| *rest == EXTENSION).map(|(writer, _)| writer).collect()
 }
 
+/// The segments that this writer has seen. A new one cannot tell which of the others were this
+/// machine's earlier boots, and so goes by them all.
+pub fn seen(dir: &Files, writer: Writer) -> Lengths {
+    let all = || writers(&dir.names().unwrap_or_default()).into_iter();
+    let manifests = match Manifest::read(dir, writer) {
+        Some(own) => vec![own],
+        None => all().filter_map(|other| Manifest::read(dir, other)).collect(),
+    };
+    let mut lengths = Lengths::new();
+    for Manifest { covered, seen, .. } in manifests {
+        let covered = covered.into_keys().filter(|it| it.suffix.is_empty()).map(|it| (it, 0));
+        covered.chain(seen.into_iter().flatten()).for_each(|it| keep_longest(&mut lengths, it));
+    }
+    lengths
+}
+
 /// Oldest first.
-pub fn parked(dir: &dyn Folder, writer: Writer) -> Result<Vec<Parked>> {
+pub fn parked(dir: &Files, writer: Writer) -> Result<Vec<Parked>> {
     let path = dir.path().join(file(writer));
     let bytes = dir.read(&file(writer)).at(&path)?;
     let rows = || {
@@ -74,24 +94,28 @@ pub fn parked(dir: &dyn Folder, writer: Writer) -> Result<Vec<Parked>> {
     rows().ok_or(Error::Damaged { path, offset: 0 })
 }
 
-pub fn remove(dir: &dyn Folder, writer: Writer) -> Result<()> {
+pub fn remove(dir: &Files, writer: Writer) -> Result<()> {
     dir.remove(&file(writer)).at(&dir.path().join(file(writer)))
 }
 
 impl Manifest {
     /// `None` if it is missing or damaged, or rests on more of its writer's segment than is here.
-    pub fn load(dir: &dyn Folder, writer: Writer) -> Option<Self> {
-        let (file, mut len) = (dir.open(&file(writer)).ok()?, [0; 4]);
-        file.read(0, &mut len, Cached).ok()?;
-        let mut head = vec![0; file.size().ok()?.min(u32::from_le_bytes(len).into()) as usize];
-        file.read(4, &mut head, Cached).ok()?;
-        let this: Self = minicbor::decode(checksum::verify(&head, crc32_le)?).ok()?;
+    pub fn load(dir: &Files, writer: Writer) -> Option<Self> {
+        let this = Self::read(dir, writer)?;
         let extent = this.covered.get(&this.own)?.extent;
         Segment::open(dir, &this.own).ok()?.begins_with(extent).then_some(this)
     }
 
+    fn read(dir: &Files, writer: Writer) -> Option<Self> {
+        let (file, mut len) = (dir.open(&file(writer)).ok()?, [0; 4]);
+        file.read(0, &mut len, Cached).ok()?;
+        let mut head = vec![0; file.size().ok()?.min(u32::from_le_bytes(len).into()) as usize];
+        file.read(4, &mut head, Cached).ok()?;
+        minicbor::decode(checksum::verify(&head, crc32_le)?).ok()
+    }
+
     /// The writer's segment must be synced.
-    pub fn save(&self, dir: &dyn Folder, writer: Writer, parked: &[Parked]) -> Result<()> {
+    pub fn save(&self, dir: &Files, writer: Writer, parked: &[Parked]) -> Result<()> {
         let (mut head, mut rows) = (Vec::new(), Vec::new());
         codec::append(self, &mut head);
         parked.iter().for_each(|row| row.encode(&mut rows));

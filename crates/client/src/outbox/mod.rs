@@ -8,12 +8,14 @@
 
 mod abridging;
 mod contention;
+mod files;
 mod history;
 mod index;
 mod large;
 mod locks;
 mod look;
 mod manifest;
+mod missing;
 mod name;
 mod parked;
 mod repair;
@@ -22,6 +24,7 @@ mod segment;
 mod settled;
 mod spares;
 mod survey;
+mod syncing;
 #[cfg(test)]
 mod tests;
 
@@ -32,8 +35,9 @@ pub use repair::repair;
 pub use survey::Gains;
 
 use crate::{Error, Result, core::Record, error::At};
+use files::Files;
 use large::{Large, locate};
-use locks::Locks;
+use locks::{Locks, Standby};
 use name::{Name, Writer};
 use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::folder::{Access, Folder, RealFolder};
@@ -42,20 +46,22 @@ use std::{
     collections::{BTreeSet, HashSet},
     path::Path,
     sync::Arc,
-    time::SystemTime,
 };
 use survey::{Changes, Survey};
 
 pub struct Outbox {
-    dir: Arc<dyn Folder>,
+    dir: Arc<Files>,
     writer: Writer,
     name: Name,
     segment: Segment,
     /// From the first try at a turn until it is given up.
     locks: Option<Locks>,
+    standby: Standby,
     survey: Survey,
     /// How far this process has read or written the segment.
     len: u64,
+    /// That part, as it was at the end of the last turn.
+    read: Option<Extent>,
     jobs: HashSet<JobId>,
     history: Option<History>,
     parked: Option<Arc<[Parked]>>,
@@ -63,8 +69,8 @@ pub struct Outbox {
     has_gap: bool,
     /// The records of a segment that was [`replaced`], until the present one has them too.
     orphans: Vec<Record>,
-    /// The folder's stamp when the [`spares`] were last compared with their segments.
-    restored_at: Option<SystemTime>,
+    /// The other segments, when none was last found [`missing`].
+    complete: Option<missing::Lengths>,
     contention: Arc<Contention>,
 }
 
@@ -97,11 +103,14 @@ impl Outbox {
     pub fn open_in(dir: Arc<dyn Folder>, contention: Arc<Contention>) -> Result<Self> {
         // First, since a write can give a folder in a container's image another inode.
         dir.create(locks::SHARED).at(dir.path())?;
-        let writer = Writer::of(&*dir)?;
-        let name = begin(&*dir, writer, &contention)?;
-        let (segment, jobs) = (Segment::open(&*dir, &name)?, HashSet::new());
+        let dir = Files::new(dir);
+        let writer = Writer::of(&dir)?;
+        spares::adopt(&dir)?;
+        let name = begin(&dir, writer, &contention)?;
+        let (segment, jobs) = (Segment::edit(&dir, &name)?, HashSet::new());
         Ok(Self {
             survey: Survey::new(dir.clone(), writer),
+            standby: Standby::open(&dir, writer)?,
             dir,
             writer,
             name,
@@ -113,7 +122,8 @@ impl Outbox {
             parked: None,
             has_gap: false,
             orphans: Vec::new(),
-            restored_at: None,
+            complete: None,
+            read: None,
             contention,
         })
     }
@@ -127,18 +137,18 @@ impl Outbox {
     fn lock_segment(&mut self, wait: bool) -> Result<bool> {
         let locks = match &mut self.locks {
             Some(locks) => locks,
-            none => none.insert(Locks::open(&*self.dir, &self.name, self.survey.is_alone())?),
+            none => none.insert(Locks::open(&self.dir, self.writer, self.survey.is_alone())?),
         };
-        locks.take(&self.segment, wait)
+        locks.take(&self.standby, wait)
     }
 
     fn unlock_segment(&mut self) -> Result<()> {
-        self.locks.take().map_or(Ok(()), |locks| locks.release(&self.segment))
+        self.locks.take().map_or(Ok(()), |locks| locks.release(&self.standby))
     }
 
     /// This writer's newest segment, unless that is the present one.
     fn successor(&self) -> Result<Option<Name>> {
-        Ok(newest(&*self.dir, self.writer)?.filter(|newest| *newest > self.name))
+        Ok(newest(&self.dir, self.writer)?.filter(|newest| *newest > self.name))
     }
 
     /// If descriptors are too short to tell, a writer that was alone goes on.
@@ -155,10 +165,11 @@ impl Outbox {
 
     fn move_to(&mut self, name: Name, writer: Writer) -> Result<()> {
         self.unlock_segment()?;
-        self.segment = Segment::open(&*self.dir, &name)?;
+        (self.segment, self.standby) =
+            (Segment::edit(&self.dir, &name)?, Standby::open(&self.dir, writer)?);
         self.survey = Survey::new(self.dir.clone(), writer);
         (self.name, self.writer, self.len, self.history) = (name, writer, HEADER_BYTES, None);
-        (self.parked, self.restored_at, self.has_gap) = (None, None, true);
+        (self.parked, self.complete, self.read, self.has_gap) = (None, None, None, true);
         self.jobs.clear();
         Ok(())
     }
@@ -203,7 +214,7 @@ impl<'a> Locked<'a> {
     /// With the lock held.
     fn read_to_end(&mut self, header: Header) -> Result<()> {
         self.moved = self.outbox.len == HEADER_BYTES;
-        self.outbox.restore_from_spares()?;
+        self.outbox.dir.remove_outgrown();
         // Before any record is taken in, since a failed lock hands over none.
         self.changes = self.outbox.changes()?;
         self.catch_up(header)?;
@@ -243,17 +254,17 @@ impl<'a> Locked<'a> {
             segment::frame(record, &mut bytes);
         }
         let end = start + bytes.len() as u64;
-        let Segment { file, path } = &self.outbox.segment;
+        let Segment { file, path, .. } = &self.outbox.segment;
         let mut saved = file.write(start, &bytes, Access::Cached).at(path);
         if records.iter().any(Record::is_vital) {
-            saved = saved.and_then(|()| self.sync(end));
+            saved = saved.and_then(|()| self.outbox.sync(end));
         }
         if saved.is_err() {
             let segment = &self.outbox.segment;
             if segment.header().is_ok_and(|header| header.synced > start) {
                 let _ = segment.set_header(Header { synced: start, closed: true });
             }
-            let _ = file.resize(start);
+            let _ = segment.file.resize(start);
             return saved;
         }
         self.outbox.len = end;
@@ -265,23 +276,23 @@ impl<'a> Locked<'a> {
     /// Begins a new segment with the `carried` records, and gives up the lock.
     pub fn roll(self, carried: &[Record], parked: &[Parked]) -> Result<()> {
         self.outbox.parked = None;
-        let Outbox { dir, name, segment, survey, .. } = &*self.outbox;
         // Closed first: after a crash in between, the next holder finds no successor and reopens it.
-        let header = segment.header()?;
-        self.outbox.note_settled(header, header.synced);
-        segment.set_header(Header { closed: true, ..header })?;
-        // What is parked, and what is not carried, rests on what this segment says of each job.
-        segment.sync()?;
-        survey.note_roll((name, segment.extent()?), parked)?;
-        Segment::create(&**dir, &name.next(), carried)?;
-        index::Index::of(&**dir, name, None).map(drop)
+        // What is parked, and what is not carried, rests on all that this segment says of each job.
+        self.outbox.sync_and_close(self.outbox.len)?;
+        let Outbox { dir, name, segment, survey, .. } = &*self.outbox;
+        let note_roll = || survey.note_roll((name, segment.extent()?), parked);
+        note_roll()?;
+        Segment::create(dir, &name.next(), carried)?;
+        // Now it also says that there is a successor, whose loss would otherwise leave no trace.
+        let _ = note_roll();
+        index::Index::of(dir, name, None).map(drop)
     }
 
     /// What has yet to be merged, if anything. [`Locked::note_merge`] must then follow.
     pub fn gains(&mut self) -> Result<Option<Gains>> {
         let Some(changes) = &mut self.changes else { return Ok(None) };
         let Outbox { history, parked, dir, name, jobs, .. } = &mut *self.outbox;
-        let mut gains = changes.read(&**dir)?;
+        let mut gains = changes.read(dir)?;
         if let Some(rows) = changes.parked.take() {
             *parked = Some(rows.into());
             // Another writer's manifest does not say that this one's jobs are up to date.
@@ -304,7 +315,7 @@ impl<'a> Locked<'a> {
     /// Differs whenever the segments of earlier releases do, as when another machine's arrive.
     pub fn digest_of_earlier_releases(&self) -> Result<Hash> {
         let dir = &*self.outbox.dir;
-        let names = Name::all(dir)?.into_iter().filter(|name| name.writer.is_none());
+        let names = dir.segments()?.into_iter().filter(|name| name.writer.is_none());
         let lines = names.map(|name| Ok(format!("{name} {}\n", Extent::of(dir, &name)?)));
         Ok(Hash::of(lines.collect::<Result<String>>()?.as_bytes()))
     }
@@ -313,7 +324,7 @@ impl<'a> Locked<'a> {
         let Outbox { parked, dir, writer, .. } = &mut *self.outbox;
         Ok(match parked {
             Some(rows) => rows.clone(),
-            None => parked.insert(manifest::parked(&**dir, *writer)?.into()).clone(),
+            None => parked.insert(manifest::parked(dir, *writer)?.into()).clone(),
         })
     }
 
@@ -329,8 +340,9 @@ impl<'a> Locked<'a> {
     /// Reads the end of a segment that is closed, if that is all that this process has missed.
     fn finish_segment(&mut self, header: Option<Header>) {
         let Outbox { segment, len, dir, name, .. } = &*self.outbox;
+        let is_same = || dir.file_of(name, &*segment.file).is_ok_and(|it| it.is_some());
         match header.and_then(|header| segment.scan(*len, header).ok()) {
-            Some(scan) if !scan.is_torn && dir.open(&name.to_string()).is_ok() => {
+            Some(scan) if !scan.is_torn && is_same() => {
                 self.news.extend(scan.records.into_iter().map(|(_, record)| record));
             }
             _ => self.has_gap = true,
@@ -349,7 +361,7 @@ impl<'a> Locked<'a> {
         // Its writer died before one of the syncs, and this process may go on to send it.
         let is_unsynced = |(at, record): &(u64, Record)| *at >= header.synced && record.is_vital();
         if header.closed || scan.records.iter().any(is_unsynced) {
-            self.sync(scan.end)?;
+            self.outbox.sync(scan.end)?;
         }
         self.take_in(scan.records, scan.end);
         Ok(())
@@ -362,45 +374,45 @@ impl<'a> Locked<'a> {
         self.outbox.len = end;
         self.outbox.note(&self.news[earlier..]);
     }
-
-    /// One sync cannot do: a record that was torn in it and one that was damaged after it would
-    /// leave the same bytes.
-    fn sync(&self, synced: u64) -> Result<()> {
-        let segment = &self.outbox.segment;
-        segment.sync()?;
-        let earlier = segment.header()?;
-        self.outbox.note_settled(earlier, synced);
-        segment.set_header(Header { synced, closed: true })?;
-        segment.sync()?;
-        self.outbox.renew_spare(earlier, synced);
-        self.outbox.clear_settled();
-        segment.set_header(Header { synced, closed: false })
-    }
 }
 
 impl Drop for Locked<'_> {
     fn drop(&mut self) {
+        let Outbox { segment, len, read, history, .. } = &mut *self.outbox;
+        if read.is_none_or(|it| it.size != *len) {
+            *read = Extent::up_to(&*segment.file, *len).ok();
+        }
+        history.iter().for_each(History::end_turn);
         let _ = self.outbox.unlock_segment();
     }
 }
 
-/// The writer's newest segment, which is made if it has none.
-fn begin(dir: &dyn Folder, writer: Writer, contention: &Contention) -> Result<Name> {
-    if let Some(name) = newest(dir, writer)? {
+/// The segment that the writer goes on with, which is made if it has none.
+fn begin(dir: &Files, writer: Writer, contention: &Contention) -> Result<Name> {
+    if let Some(name) = resumable(dir, writer)? {
         return Ok(name);
     }
     let _lock = contention.during(|| dir.lock()).locking(dir.path())?;
-    if let Some(name) = newest(dir, writer)? {
+    if let Some(name) = resumable(dir, writer)? {
         return Ok(name);
     }
     let files = dir.names().at(dir.path())?;
     // The caches of earlier releases.
     let unused = files.iter().filter(|file| *file == "parked" || file.ends_with(".index"));
     unused.for_each(|file| _ = dir.remove(file));
-    let name = Name::new(Name::among(&files).last().map_or(0, |it| it.number) + 1, writer);
+    let seen = Vec::from_iter(missing::ever_seen(dir, writer)?.into_keys());
+    let last = seen.iter().rfind(|name| name.is_by(writer)).or(seen.last());
+    let name = Name::new(last.map_or(0, |it| it.number) + 1, writer);
     Segment::create(dir, &name, &[]).map(|()| name)
 }
 
-fn newest(dir: &dyn Folder, writer: Writer) -> Result<Option<Name>> {
-    Ok(Name::all(dir)?.into_iter().rfind(|name| name.is_by(writer)))
+/// The writer's newest segment, unless it has written more. Going on there would hide that loss.
+fn resumable(dir: &Files, writer: Writer) -> Result<Option<Name>> {
+    let last = manifest::seen(dir, writer).into_iter().rfind(|(name, _)| name.is_by(writer));
+    let is_last = |name: &Name| Some((name.clone(), dir.named_len(name).unwrap_or(0))) >= last;
+    Ok(newest(dir, writer)?.filter(is_last))
+}
+
+fn newest(dir: &Files, writer: Writer) -> Result<Option<Name>> {
+    Ok(dir.segments()?.into_iter().rfind(|name| name.is_by(writer)))
 }

@@ -1,9 +1,10 @@
 //! What the files of an outbox are called, so that no two machines write the same one.
 
+use super::{Files, HEADER_BYTES};
 use crate::{Result, error::At};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::Hash;
-use sealrun_storage::folder::Folder;
+use sealrun_storage::checksum::crc32_after;
 use std::fmt;
 
 /// In the names of files that begin like a segment's and are none: those of earlier releases, of
@@ -15,7 +16,7 @@ const NO_SEGMENT: [&str; 5] = [".index", ".damaged", ".part", ".filepart", ".tmp
 #[cbor(transparent)]
 pub struct Writer(#[n(0)] u64);
 
-/// A segment's file. They sort roughly by age, and exactly so for one writer.
+/// A segment. They sort roughly by age, and exactly so for one writer.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct Name {
     #[n(0)]
@@ -28,10 +29,20 @@ pub struct Name {
     pub suffix: String,
 }
 
+/// What a file has for certain. Its name ends with this, as `@LENGTH-SUM`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Content {
+    pub len: u64,
+    /// The CRC-32 of the records within that length.
+    pub sum: u32,
+}
+
 impl Writer {
-    pub fn of(dir: &dyn Folder) -> Result<Self> {
+    /// Earlier versions took the digest's first bytes. Their files keep their names, so this must
+    /// never be one of their writers.
+    pub fn of(dir: &Files) -> Result<Self> {
         let digest = Hash::of(dir.instance().at(dir.path())?.as_bytes());
-        Ok(Self(u64::from_be_bytes(*digest.0.first_chunk().expect("a hash is longer"))))
+        Ok(Self(u64::from_be_bytes(*digest.0.last_chunk().expect("a hash is longer"))))
     }
 
     /// The writer with which the text begins, and the rest.
@@ -46,16 +57,8 @@ impl Name {
         Self { number, writer: Some(writer), suffix: String::new() }
     }
 
-    /// The segments among these files, in order.
-    pub fn among(files: &[String]) -> Vec<Self> {
-        let mut names = Vec::from_iter(files.iter().filter_map(|file| Self::parse(file)));
-        names.sort_unstable();
-        names
-    }
-
-    /// In order.
-    pub fn all(dir: &dyn Folder) -> Result<Vec<Self>> {
-        Ok(Self::among(&dir.names().at(dir.path())?))
+    pub fn plain(&self) -> Self {
+        Self { suffix: String::new(), ..*self }
     }
 
     pub fn next(&self) -> Self {
@@ -80,6 +83,30 @@ impl Name {
             || NO_SEGMENT.iter().any(|it| suffix.contains(it));
         let number = digits.parse().ok().filter(|_| !is_other)?;
         Some(Self { number, writer: named.map(|it| it.0), suffix: suffix.into() })
+    }
+}
+
+impl Content {
+    pub const EMPTY: Self = Self { len: HEADER_BYTES, sum: 0 };
+
+    pub fn of(file: &str) -> Option<Self> {
+        Self::parse(&file[file.find('@')?..])
+    }
+
+    pub fn parse(suffix: &str) -> Option<Self> {
+        let (len, sum) = suffix.strip_prefix('@')?.split_once('-')?;
+        let this = Self { len: len.parse().ok()?, sum: u32::from_str_radix(sum, 16).ok()? };
+        (this.len >= HEADER_BYTES && sum.len() == 8).then_some(this)
+    }
+
+    pub fn extended(self, records: &[u8]) -> Self {
+        Self { len: self.len + records.len() as u64, sum: crc32_after(self.sum, records) }
+    }
+}
+
+impl fmt::Display for Content {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "@{}-{:08x}", self.len, self.sum)
     }
 }
 

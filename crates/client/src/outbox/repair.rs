@@ -1,21 +1,34 @@
 //! Makes a damaged outbox usable again.
 
 use super::{
-    HEADER_BYTES, Header, Name, Segment, Writer, index, locks::Locks, manifest, newest, spares,
+    Files, HEADER_BYTES, Header, Name, Segment, Writer, index,
+    locks::{Locks, Standby},
+    manifest, missing, newest,
 };
 use crate::{Error, Result, error::At};
 use sealrun_protocol::Hash;
 use sealrun_storage::folder::Folder;
+use std::sync::Arc;
 
-/// Replaces each damaged segment by its readable records, and keeps the original beside it.
-pub fn repair(dir: &dyn Folder) -> Result<u64> {
-    let (names, mut all_lost) = (Name::all(dir)?, 0);
-    let active = if names.is_empty() { None } else { newest(dir, Writer::of(dir)?)? };
-    for name in names {
-        let (segment, file) = (Segment::open(dir, &name)?, name.to_string());
-        let (path, is_active) = (&segment.path, active.as_ref() == Some(&name));
-        let locks = Locks::open(dir, &name, false)?;
-        locks.take(&segment, true)?;
+/// Replaces each damaged segment by its readable records, and keeps the original beside it. Gives up
+/// those that are missing. Returns how many bytes are known to be lost.
+pub fn repair(dir: Arc<dyn Folder>) -> Result<u64> {
+    let (dir, mut all_lost) = (&*Files::new(dir), 0);
+    if dir.names().at(dir.path())?.is_empty() {
+        return Ok(0);
+    }
+    let writer = Writer::of(dir)?;
+    let (locks, standby) = (Locks::open(dir, writer, false)?, Standby::open(dir, writer)?);
+    locks.take(&standby, true)?;
+    for (name, lost) in missing::missing(dir, writer)? {
+        Segment::create(dir, &repaired(&name, &[]), &[])?;
+        all_lost += lost;
+    }
+    let active = newest(dir, writer)?;
+    for (file, name) in Vec::from_iter(dir.segments()?.into_iter().map(|it| (dir.file(&it), it))) {
+        let path = &dir.path().join(&file);
+        let segment = Segment::new(dir, &file, dir.edit(&file).at(path)?);
+        let is_active = active.as_ref() == Some(&name);
         match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
             Err(Error::Damaged { .. }) => {}
             // Its index may name records that follow the synced length.
@@ -28,19 +41,15 @@ pub fn repair(dir: &dyn Folder) -> Result<u64> {
         let bytes = dir.read(&file).at(path)?;
         let (records, lost) = segment.salvage(&bytes)?;
         all_lost += lost;
-        dir.replace(&format!("{name}.damaged"), &bytes).at(path)?;
+        dir.replace(&format!("{file}.damaged"), &bytes).at(path)?;
         if is_active {
             // A new number sends the processes that have the old file open to the new one.
             Segment::create(dir, &name.next(), &records)?;
             segment.set_header(Header { synced: HEADER_BYTES, closed: true })?;
-        } else {
-            // Under its old name, it could replace a sound copy on another machine.
-            let suffix = format!(".repaired-{:.16}", Hash::of(&bytes));
-            Segment::create(dir, &Name { suffix, ..name.clone() }, &records)?;
         }
-        spares::discard(dir, &name);
+        Segment::create(dir, &repaired(&name, &bytes), if is_active { &[] } else { &records })?;
         dir.remove(&file).at(path)?;
-        index::sweep(dir, |segment, _| segment == file);
+        index::sweep(dir, |segment, _| segment == name.to_string());
     }
     for writer in manifest::writers(&dir.names().at(dir.path())?) {
         if all_lost > 0 || matches!(manifest::parked(dir, writer), Err(Error::Damaged { .. })) {
@@ -48,4 +57,9 @@ pub fn repair(dir: &dyn Folder) -> Result<u64> {
         }
     }
     Ok(all_lost)
+}
+
+/// Under its old name, it could replace a sound copy on another machine.
+fn repaired(name: &Name, damaged: &[u8]) -> Name {
+    Name { suffix: format!(".repaired-{:.16}", Hash::of(damaged)), ..name.clone() }
 }

@@ -1,20 +1,24 @@
 //! A tool that synchronises or restores a home puts other files in place of those that a process has
 //! open. What the process then wrote to its own would be seen by nobody, and so stop no second run.
 
-use super::{HEADER_BYTES, Locked, Name, Outbox, Writer, begin};
+use super::{HEADER_BYTES, Locked, Outbox, Writer, begin};
 use crate::{Error, Result, core::Record};
 use sealrun_protocol::{Hash, codec};
-use sealrun_storage::folder::unless_missing;
 use std::collections::HashSet;
 
 impl Outbox {
     /// If descriptors are too short to tell, the file that is open serves.
-    fn is_replaced(&self) -> bool {
-        let is_named = unless_missing(self.segment.file.is_at(&self.segment.path));
+    fn is_replaced(&mut self) -> bool {
+        match self.dir.file_of(&self.name, &*self.segment.file) {
+            Ok(Some(file)) => self.segment.note_name(&file),
+            Ok(None) => return true,
+            Err(_) => {}
+        }
         // A roll closes the header before it makes the successor.
-        let is_overtaken = self.dir.open(&self.name.next().to_string()).is_ok()
+        let is_overtaken = self.successor().is_ok_and(|it| it.is_some())
             && self.segment.header().is_ok_and(|header| !header.closed);
-        is_overtaken || is_named.is_ok_and(|it| it != Some(true))
+        // A tool that writes in place can take back what was not synced.
+        is_overtaken || self.read.is_some_and(|read| !self.segment.begins_with(read))
     }
 }
 
@@ -26,12 +30,12 @@ impl Locked<'_> {
         }
         let Outbox { segment, dir, contention, .. } = &*self.outbox;
         let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
-        if Name::all(&**dir)?.is_empty() {
+        if dir.segments()?.is_empty() {
             return Err(Error::NoHome(dir.path().into()));
         }
         // The folder itself may be another.
-        let writer = Writer::of(&**dir)?;
-        self.outbox.move_to(begin(&**dir, writer, contention)?, writer)?;
+        let writer = Writer::of(dir)?;
+        self.outbox.move_to(begin(dir, writer, contention)?, writer)?;
         let records = records.into_iter().map(|(_, record)| record);
         self.outbox.orphans.extend(records.filter(|record| record.job().is_some()));
         self.has_gap = true;

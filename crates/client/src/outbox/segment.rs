@@ -1,27 +1,30 @@
 //! One file of the outbox.
 //!
 //! ```text
-//! header   "sealbox", version (1), synced length (8), closed (1), CRC-32 of those (4)
+//! header   "sealbox", version (1), synced length (8), state (1), CRC-32 of those (4)
 //! record   length (4), CRC-32 of the length and the body (4), body
 //! ```
 //! Numbers are little-endian. The synced length is written only after the sync that it describes,
 //! and is itself synced before anything is sent. So a bad record before it is damage, and one after
 //! it is a torn write that nobody acted on.
 
-use super::Name;
+use super::{Files, Name, name::Content};
 use crate::{Error, Result, core::Record, error::At};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{codec, limits::MAX_MESSAGE_BYTES};
 use sealrun_storage::{
     checksum::{self, crc32, crc32_le},
-    folder::{Access::Cached, Folder, OpenFile},
+    folder::{Access::Cached, OpenFile},
     frames,
 };
-use std::{fmt, io, path::PathBuf};
+use std::{fmt, io, ops::Range, path::PathBuf};
 
 pub const HEADER_BYTES: u64 = 21;
 const MAGIC: &[u8; 7] = b"sealbox";
 const VERSION: u8 = 1;
+const CLOSED: u8 = 1;
+/// Closed, and rightly shorter than its name says.
+const ABRIDGED: u8 = 2;
 const FRAME_BYTES: usize = 8;
 /// Enough to get most records with one read.
 const USUAL_RECORD_BYTES: usize = 1024;
@@ -33,6 +36,8 @@ const SCAN_BYTES: u64 = 8 * MAX_MESSAGE_BYTES as u64;
 pub struct Segment {
     pub path: PathBuf,
     pub file: Box<dyn OpenFile>,
+    /// Earlier versions named none.
+    pub content: Option<Content>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,22 +65,55 @@ pub struct Scan {
 }
 
 impl Segment {
-    pub fn open(dir: &dyn Folder, name: &impl ToString) -> Result<Self> {
-        let name = name.to_string();
-        let path = dir.path().join(&name);
-        Ok(Self { file: dir.edit(&name).at(&path)?, path })
+    pub fn new(dir: &Files, name: &str, file: Box<dyn OpenFile>) -> Self {
+        Self { path: dir.path().join(name), file, content: Content::of(name) }
+    }
+
+    pub fn open(dir: &Files, name: &Name) -> Result<Self> {
+        let opened = dir.with(name, |file| Ok(Self::new(dir, file, dir.open_to_sync(file)?)));
+        opened.at(&dir.path().join(dir.file(name)))
+    }
+
+    /// Only for its writer.
+    pub fn edit(dir: &Files, name: &Name) -> Result<Self> {
+        let opened = dir.with(name, |file| Ok(Self::new(dir, file, dir.edit(file)?)));
+        opened.at(&dir.path().join(dir.file(name)))
+    }
+
+    pub fn file_name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
+    pub fn note_name(&mut self, file: &str) {
+        self.path.set_file_name(file);
+        self.content = Content::of(file);
     }
 
     /// Makes the whole file at once, durably. It begins closed, since others can find it before its
     /// name is synced.
-    pub fn create(dir: &dyn Folder, name: &Name, records: &[Record]) -> Result<()> {
+    pub fn create(dir: &Files, name: &Name, records: &[Record]) -> Result<()> {
         Self::create_from(dir, name, frames(records))
     }
 
-    pub fn create_from(dir: &dyn Folder, name: &Name, body: Vec<u8>) -> Result<()> {
-        let header = Header { synced: HEADER_BYTES + body.len() as u64, closed: true };
-        let (name, bytes) = (name.to_string(), [header.encode(), body].concat());
-        dir.replace(&name, &bytes).at(&dir.path().join(name))
+    pub fn create_from(dir: &Files, name: &Name, body: Vec<u8>) -> Result<()> {
+        let content = Content::EMPTY.extended(&body);
+        // A suffix says what the file has already.
+        let file =
+            if name.suffix.is_empty() { format!("{name}{content}") } else { name.to_string() };
+        let bytes = [encode_header(content.len, CLOSED), body].concat();
+        dir.replace(&file, &bytes).at(&dir.path().join(file))
+    }
+
+    /// Replaces a final segment by one with the same jobs, and under the same name.
+    pub fn abridge(dir: &Files, name: &Name, body: Vec<u8>) -> Result<()> {
+        let (file, len) = (dir.file(name), HEADER_BYTES + body.len() as u64);
+        dir.replace(&file, &[encode_header(len, ABRIDGED), body].concat())
+            .at(&dir.path().join(file))
+    }
+
+    pub fn bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
+        self.file.read(range.start, &mut bytes, Cached).at(&self.path).map(|()| bytes)
     }
 
     pub fn header(&self) -> Result<Header> {
@@ -90,7 +128,8 @@ impl Segment {
             return Err(self.unreadable(format!("version {}", fields[7])));
         }
         let synced = u64::from_le_bytes(fields[8..16].try_into().expect("8 bytes"));
-        Ok(Header { synced, closed: fields[16] != 0 })
+        let named = self.content.filter(|_| fields[16] != ABRIDGED).map_or(0, |it| it.len);
+        Ok(Header { synced: synced.max(named), closed: fields[16] != 0 })
     }
 
     pub fn extent(&self) -> Result<Extent> {
@@ -102,7 +141,9 @@ impl Segment {
     }
 
     pub fn set_header(&self, header: Header) -> Result<()> {
-        self.file.write(0, &header.encode(), Cached).at(&self.path)
+        self.file
+            .write(0, &encode_header(header.synced, header.closed.into()), Cached)
+            .at(&self.path)
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -167,8 +208,12 @@ impl Segment {
             records.push(self.decode(body)?);
             lost -= place.len() as u64;
         }
-        let promised = self.header().map_or(0, |header| header.synced);
-        Ok((records, lost + promised.saturating_sub(bytes.len() as u64)))
+        let promised = self.header().map(|header| header.synced).unwrap_or_else(|_| {
+            // Without the header, nothing may say how much more there was.
+            lost += HEADER_BYTES;
+            self.content.map_or(0, |it| it.len)
+        });
+        Ok((records, lost + promised.saturating_sub(HEADER_BYTES + log.len() as u64)))
     }
 
     /// For a reader whose offsets are those of another file with this name.
@@ -181,7 +226,7 @@ impl Segment {
         codec::decode(body).map_err(|error| self.unreadable(error.to_string()))
     }
 
-    fn damaged(&self, offset: u64) -> Error {
+    pub fn damaged(&self, offset: u64) -> Error {
         Error::Damaged { path: self.path.clone(), offset }
     }
 
@@ -193,18 +238,9 @@ impl Segment {
     }
 }
 
-impl Header {
-    fn encode(self) -> Vec<u8> {
-        let bytes =
-            [MAGIC, &[VERSION][..], &self.synced.to_le_bytes(), &[self.closed.into()]].concat();
-        checksum::append(bytes, crc32_le)
-    }
-}
-
 impl Extent {
-    pub fn of(dir: &dyn Folder, name: &Name) -> Result<Self> {
-        let name = name.to_string();
-        dir.open(&name).and_then(|file| Self::whole(&*file)).at(&dir.path().join(name))
+    pub fn of(dir: &Files, name: &Name) -> Result<Self> {
+        dir.with(name, |file| Self::whole(&*dir.open(file)?)).at(&dir.path().join(dir.file(name)))
     }
 
     fn whole(file: &dyn OpenFile) -> io::Result<Self> {
@@ -222,6 +258,15 @@ impl fmt::Display for Extent {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{:08x}", self.size, self.mark)
     }
+}
+
+fn encode_header(synced: u64, state: u8) -> Vec<u8> {
+    checksum::append([MAGIC, &[VERSION][..], &synced.to_le_bytes(), &[state]].concat(), crc32_le)
+}
+
+/// Whether these bytes are nothing but sound records.
+pub fn is_whole(bytes: &[u8]) -> bool {
+    frames::intact_prefix(bytes, unframe).last().map_or(0, |(place, _)| place.end) == bytes.len()
 }
 
 pub fn frames(records: &[Record]) -> Vec<u8> {

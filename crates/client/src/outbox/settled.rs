@@ -3,10 +3,10 @@
 //! Readers then need not wait for a writer that is suspended. The note is never synced, and without
 //! it they only wait.
 
-use super::{Outbox, Writer, segment::Header};
+use super::{Files, Outbox, Writer, segment::Header};
 use sealrun_storage::{
     checksum::{self, crc32_le},
-    folder::{Access::Cached, Folder},
+    folder::Access::Cached,
 };
 
 /// The segment's number, the closed header's length, the settled length, and their CRC-32.
@@ -43,7 +43,7 @@ impl Outbox {
     }
 }
 
-pub fn remove_note(dir: &dyn Folder, writer: Writer) {
+pub fn remove_note(dir: &Files, writer: Writer) {
     let _ = dir.remove(&file(writer));
 }
 

@@ -4,22 +4,27 @@
 //! appends, and few manifests are kept. So a usual turn looks at the stamp and at a few files.
 
 use super::{
-    Parked,
+    Files, Parked, locks,
     manifest::{self, Cover, Covered, End, Manifest},
+    missing,
     name::{Name, Writer},
     segment::{Extent, HEADER_BYTES, Segment},
     settled,
 };
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::JobId;
-use sealrun_storage::folder::Folder;
-use std::{cmp::Reverse, collections::HashSet, sync::Arc, time::SystemTime};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 /// How many other writers keep their manifests. One that has lost its own begins from another's.
 const WATCHED: usize = 4;
 
 pub struct Survey {
-    dir: Arc<dyn Folder>,
+    dir: Arc<Files>,
     writer: Writer,
     /// What this process knows to be merged, apart from its own segment.
     covered: Option<Covered>,
@@ -44,14 +49,14 @@ pub struct Changes {
 pub struct Gains {
     /// Oldest first.
     pub jobs: Vec<JobId>,
-    /// Those with a vital record whose loss its segment's header would not show.
+    /// Those with a vital record whose loss its segment's name would not show.
     pub unsynced: HashSet<JobId>,
     /// The records about workers, for each segment.
     pub workers: Vec<Vec<Record>>,
 }
 
 impl Survey {
-    pub fn new(dir: Arc<dyn Folder>, writer: Writer) -> Self {
+    pub fn new(dir: Arc<Files>, writer: Writer) -> Self {
         Self { dir, writer, covered: None, stamp: None, watched: Vec::new() }
     }
 
@@ -75,7 +80,7 @@ impl Survey {
             return Ok(None);
         }
         let files = dir.names().at(dir.path())?;
-        let (mut names, writers) = (Name::among(&files), manifest::writers(&files));
+        let (mut names, writers) = (self.dir.segments()?, manifest::writers(&files));
         let known = self.covered.clone().filter(|_| has_parked && writers.contains(&self.writer));
         let own = known.or_else(|| Some(Manifest::load(dir, self.writer)?.merged(&names)));
         let (mut covered, parked) = own.map(|own| (own, None)).unwrap_or_else(|| {
@@ -88,9 +93,16 @@ impl Survey {
         names.retain(|name| name.is_history(active));
         covered.retain(|name, _| name.is_history(active));
         let gone = covered.extract_if(.., |name, _| names.binary_search(name).is_err()).count();
-        // Another machine's manifest says nothing of what has arrived here.
-        let is_final =
-            |name| parked.is_none() && covered.get(name).is_some_and(|it| it.end == End::Final);
+        // A cloned machine may go on with a segment that this one has left.
+        let copied =
+            BTreeSet::from_iter(names.iter().filter(|it| !it.suffix.is_empty()).map(Name::plain));
+        let is_final = |name| {
+            let is_it = |it: &Cover| {
+                it.end == End::Final && dir.named_len(name).is_none_or(|len| len == it.extent.size)
+            };
+            // Another machine's manifest says nothing of what has arrived here.
+            parked.is_none() && !copied.contains(name) && covered.get(name).is_some_and(is_it)
+        };
         let changed = names.iter().filter(|name| !is_final(name) && !is_as(&covered, name));
         let changed = Vec::from_iter(changed.cloned());
         if parked.is_some() || gone > 0 || !changed.is_empty() {
@@ -112,7 +124,7 @@ impl Survey {
         parked: &[Parked],
     ) -> Result<()> {
         let files = self.dir.names().at(self.dir.path())?;
-        let (names, mut others) = (Name::among(&files), manifest::writers(&files));
+        let (names, mut others) = (self.dir.segments()?, manifest::writers(&files));
         others.retain(|writer| *writer != self.writer);
         let (others, manifests): (Vec<_>, Vec<_>) = self.manifests(&others).into_iter().unzip();
         // Only a segment's writer can say that it is final.
@@ -123,8 +135,9 @@ impl Survey {
         self.save(changes.covered.clone(), own, End::Open, parked)?;
         (self.covered, self.stamp) = (Some(changes.covered), None);
         for writer in others.into_iter().skip(WATCHED) {
-            settled::remove_note(&*self.dir, writer);
-            let _ = manifest::remove(&*self.dir, writer);
+            settled::remove_note(&self.dir, writer);
+            let _ = self.dir.remove(&locks::own(writer));
+            let _ = manifest::remove(&self.dir, writer);
         }
         Ok(())
     }
@@ -158,13 +171,13 @@ impl Survey {
         parked: &[Parked],
     ) -> Result<()> {
         covered.insert(own.clone(), Cover { extent, end });
-        Manifest { own: own.clone(), covered }.save(&*self.dir, self.writer, parked)
+        let seen = Some(missing::ever_seen(&self.dir, self.writer)?);
+        Manifest { own: own.clone(), covered, seen }.save(&self.dir, self.writer, parked)
     }
 
     /// The latest first.
     fn manifests(&self, writers: &[Writer]) -> Vec<(Writer, Option<Manifest>)> {
-        let mut all =
-            Vec::from_iter(writers.iter().map(|&it| (it, Manifest::load(&*self.dir, it))));
+        let mut all = Vec::from_iter(writers.iter().map(|&it| (it, Manifest::load(&self.dir, it))));
         all.sort_by_cached_key(|(writer, it)| (Reverse(it.as_ref().map(Manifest::bytes)), *writer));
         all
     }
@@ -172,7 +185,7 @@ impl Survey {
 
 impl Changes {
     /// Also syncs those segments, which the tool that brought them may not have done.
-    pub(super) fn read(&mut self, dir: &dyn Folder) -> Result<Gains> {
+    pub(super) fn read(&mut self, dir: &Files) -> Result<Gains> {
         let (mut gains, mut seen) = (Gains::default(), HashSet::new());
         for name in &self.changed {
             let segment = Segment::open(dir, name)?;
@@ -183,14 +196,15 @@ impl Changes {
             // Earlier releases kept no trace of a name that was removed, so only their last segment
             // says which there are.
             let is_outdated = name.writer.is_none() && Some(name.number) < self.last_unnamed;
-            let mut workers = Vec::new();
+            let (mut workers, safe) =
+                (Vec::new(), segment.content.map_or(header.synced, |it| it.len));
             let scan = segment.visit(from, header, |at, record| {
                 let Some(job) = record.job() else {
                     workers.extend((!is_outdated).then_some(record));
                     return;
                 };
                 gains.jobs.extend(seen.insert(job).then_some(job));
-                gains.unsynced.extend((at >= header.synced && record.is_vital()).then_some(job));
+                gains.unsynced.extend((at >= safe && record.is_vital()).then_some(job));
             })?;
             segment.sync()?;
             gains.workers.extend(Some(workers).filter(|it| !it.is_empty()));

@@ -18,15 +18,15 @@ pub fn note_sync(path: &Path) {
 }
 
 fn name(dir: &Path, number: u64) -> Name {
-    Name::new(number, Writer::of(&*RealFolder::at(dir)).unwrap())
+    Name::new(number, Writer::of(&Files::new(RealFolder::at(dir))).unwrap())
 }
 
 fn segment_path(dir: &Path, number: u64) -> PathBuf {
-    dir.join(name(dir, number).to_string())
+    Segment::open(&Files::new(RealFolder::at(dir)), &name(dir, number)).unwrap().path
 }
 
-fn folder(dir: &TempDir) -> Arc<dyn Folder> {
-    RealFolder::at(dir.path())
+fn folder(dir: &TempDir) -> Arc<Files> {
+    Files::new(RealFolder::at(dir.path()))
 }
 
 fn file(dir: &TempDir, number: u64) -> fs::File {
@@ -88,6 +88,7 @@ fn a_tail_torn_at_any_byte_heals() {
     let tail = segment::frames(&[request(2)]);
     for cut in 0..tail.len() {
         for padding in [0, 64] {
+            fs::rename(segment_path(dir.path(), 1), &path).unwrap();
             fs::write(&path, [&before, &tail[..cut], &vec![0; padding]].concat()).unwrap();
             lock(&mut Outbox::open(dir.path(), Default::default()).unwrap())
                 .append(&[request(3)])
@@ -116,7 +117,9 @@ fn damage_just_after_a_power_cut_does_not_pass_for_a_torn_tail() {
 fn a_reader_finishes_whichever_sync_the_writer_died_before() {
     let (dir, path, _) = filled(&[request(1)]);
     for written in SYNCED.take() {
-        fs::write(&path, written).unwrap();
+        fs::remove_file(&path).unwrap();
+        let unsynced = format!("{}{}", name(dir.path(), 1), name::Content::EMPTY);
+        fs::write(dir.path().join(unsynced), written).unwrap();
         assert_eq!(read(&dir).unwrap(), [request(1)]);
         let left = SYNCED.take().pop().expect("a sync before the request may be sent");
         assert_all_damage_shows(&dir, &path, &left);
@@ -130,7 +133,7 @@ fn a_request_whose_writer_died_before_the_sync_is_synced_by_its_reader() {
     fs::write(&path, &whole).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
     assert_eq!(
-        Segment::open(&*folder(&dir), &name(dir.path(), 1)).unwrap().header().unwrap().synced,
+        Segment::open(&folder(&dir), &name(dir.path(), 1)).unwrap().header().unwrap().synced,
         whole.len() as u64
     );
 }
@@ -143,10 +146,42 @@ fn repair_keeps_the_records_on_both_sides_of_the_damage() {
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(&path, &bytes).unwrap();
-    assert_eq!(repair(&*folder(&dir)).unwrap(), segment::frames(&[request(2)]).len() as u64);
+    assert_eq!(
+        repair(RealFolder::at(dir.path())).unwrap(),
+        segment::frames(&[request(2)]).len() as u64
+    );
     lock(&mut running).append(&[request(4)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(3), request(4)]);
     assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), bytes);
+}
+
+#[test]
+fn a_request_that_only_an_earlier_versions_spare_has_is_kept() {
+    let ((_, _, long), (_, _, short)) = (filled(&[request(1), request(2)]), filled(&[request(1)]));
+    let (dir, segment) = (TempDir::new().unwrap(), "00000001-0123456789abcdef");
+    let spares = folder(&dir).child("spares");
+    spares.replace(&format!("{segment}@{}-00000000", long.len()), &long).unwrap();
+    // A tool may shorten the segment only after the upgrade.
+    for bytes in [&long, &short] {
+        fs::write(dir.path().join(segment), bytes).unwrap();
+        let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+        assert!(lock(&mut outbox).history().unwrap().has(JobId([2; 32])));
+        assert!(spares.names().unwrap().is_empty());
+    }
+}
+
+/// Not every file system on Windows can replace a file that is open.
+#[cfg(unix)]
+#[test]
+fn a_segment_that_is_replaced_during_a_turn_loses_no_request() {
+    let (dir, path, bytes) = filled(&[request(1)]);
+    let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    let mut held = lock(&mut outbox);
+    sealrun_storage::replace_file(&path, &bytes).unwrap();
+    [2, 3].into_iter().for_each(|number| held.append(&[request(number)]).unwrap());
+    drop(held);
+    assert_eq!(read(&dir).unwrap(), [1, 2, 3].map(request));
+    assert!(!path.exists(), "it is outgrown");
 }
 
 #[test]
@@ -172,8 +207,8 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
     let dir = TempDir::new().unwrap();
     let [mut parent, mut roller, mut late] =
         [(); 3].map(|()| Outbox::open(dir.path(), Default::default()).unwrap());
-    let inherited = file(&dir, 1);
-    parent.segment.file = Box::new(inherited.try_clone().unwrap());
+    let inherited = fs::File::create(dir.path().join(locks::own(parent.writer))).unwrap();
+    parent.standby.file = Box::new(inherited.try_clone().unwrap());
     lock(&mut roller).roll(&[], &[]).unwrap();
     drop(lock(&mut parent));
     assert!(late.lock(false).unwrap().is_some());
@@ -181,18 +216,18 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
 
 #[test]
 fn a_roll_syncs_the_statements_that_it_leaves_behind() {
-    let (dir, path, _) = filled(&[request(1)]);
+    let (dir, ..) = filled(&[request(1)]);
     let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
     let mut locked = lock(&mut outbox);
     locked.append(&[statement(1)]).unwrap();
     locked.roll(&[], &[]).unwrap();
-    assert!(SYNCED.take().contains(&fs::read(path).unwrap()));
+    assert!(SYNCED.take().contains(&fs::read(segment_path(dir.path(), 1)).unwrap()));
 }
 
 #[test]
 fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
     let (dir, ..) = filled(&[request(1)]);
-    let segment = Segment::open(&*folder(&dir), &name(dir.path(), 1)).unwrap();
+    let segment = Segment::edit(&folder(&dir), &name(dir.path(), 1)).unwrap();
     segment.set_header(Header { closed: true, ..segment.header().unwrap() }).unwrap();
     lock(&mut Outbox::open(dir.path(), Default::default()).unwrap()).append(&[request(2)]).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
@@ -323,5 +358,5 @@ fn the_lock_is_not_on_the_file_that_a_forked_child_would_share() {
     let dir = TempDir::new().unwrap();
     let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
     let held = lock(&mut outbox);
-    assert!(!held.outbox.segment.file.lock(false).unwrap());
+    assert!(!held.outbox.standby.file.lock(false).unwrap());
 }

@@ -4,6 +4,7 @@
 use crate::Capacity;
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     io::{self, ErrorKind},
     ops::Range,
     os::windows::{
@@ -108,7 +109,9 @@ pub fn sync_data(file: &File) -> io::Result<()> {
 /// See [`crate::folder::Folder::instance`]. Tools copy a folder's time of creation, so its path serves.
 pub fn instance(dir: &Path) -> io::Result<String> {
     let machine = std::env::var("COMPUTERNAME").unwrap_or_default();
-    Ok(format!("{machine} {}", dir.canonicalize()?.display()))
+    // A handle hashes as its volume and file ID, which a restored folder does not inherit.
+    let id = BuildHasherDefault::<DefaultHasher>::new().hash_one(same_file::Handle::from_path(dir)?);
+    Ok(format!("{machine} {id} {}", dir.canonicalize()?.display()))
 }
 
 /// Tools can set every time that the standard library reads here.

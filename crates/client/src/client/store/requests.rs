@@ -10,6 +10,9 @@ use std::mem;
 
 impl Transaction<'_> {
     pub fn plan(&mut self, drafts: Vec<Draft>) -> Result<Plan> {
+        if drafts.iter().any(|draft| draft.action.task().is_some()) {
+            self.check_complete()?;
+        }
         self.save_seen()?;
         drafts.iter().flat_map(Draft::tags).try_for_each(|tag| self.recall_tagged(tag))?;
         for Draft { action, key, again, .. } in &drafts {
@@ -20,6 +23,11 @@ impl Transaction<'_> {
         self.recall_rivals(&drafts)?;
         let plan = self.state().core.plan(drafts, self.now());
         plan.map_err(|(index, error)| Error::at_index(index)(error.into()))
+    }
+
+    /// Fails if the outbox is known to lack a file.
+    pub fn check_complete(&mut self) -> Result<()> {
+        self.outbox.check_complete()
     }
 
     /// See [`crate::core::Core::check_moves`].

@@ -2,9 +2,9 @@
 
 use crate::{Violation, dice::Dice, story::Story};
 use sealrun_client::{
-    Result,
+    Error, Result,
     core::{Core, Draft, Record},
-    store::{Outbox, Process, State, Store, Transaction},
+    store::{Outbox, Process, State, Store, Transaction, repair},
 };
 use sealrun_protocol::{Identity, JobId, Now, Rng};
 use sealrun_storage::{fake::FakeDisk, folder::Folder};
@@ -127,8 +127,16 @@ fn machines_that_synchronise_a_home_forget_nothing() -> Result<(), Violation> {
             now.wall_ms += 1;
             let at = dice.below(4);
             let draft = Draft { key: None, again: false, leave: false, ..story.draft("quick") };
+            // A machine that knows of a file which has yet to arrive makes no request.
+            let mut await_files = |at: usize| {
+                if let Err(Error::Incomplete(_)) = programs[at].turn(now, |it| it.check_complete())
+                {
+                    tool.copy_all();
+                }
+            };
             match dice.below(10) {
                 0 => {
+                    await_files(0);
                     jobs.push((story.world.submit(0, vec![draft.clone()])[0], draft));
                     let job = jobs[jobs.len() - 1].0;
                     story.step_until(|it| it.state(job).is_some())?;
@@ -136,6 +144,7 @@ fn machines_that_synchronise_a_home_forget_nothing() -> Result<(), Violation> {
                 1..4 => {
                     // The folder then has no new name to give the append away.
                     let is_watched = at >= 2 && dice.percent(50);
+                    [at, at ^ usize::from(is_watched)].into_iter().for_each(await_files);
                     for turn in (0..8).filter(|_| is_watched) {
                         programs[2 + turn % 2].turn(now, |_| Ok(())).unwrap();
                     }
@@ -197,7 +206,6 @@ fn a_shorter_copy_of_a_segment_takes_back_no_request() -> Result<(), Violation> 
         let (mut disk, user) =
             (story.world.clients[0].disk.copy(), story.world.clients[0].user.clone());
         let (now, mut jobs) = (story.world.clock(crate::world::Who::Client(0)), Vec::new());
-        disk.allow_links();
         for _ in 0..12 {
             let (mut program, folder) = (Program::start(&disk, &user, dice.rng()), outbox(&disk));
             program.turn(now, |it| check(it, &jobs, &BTreeSet::new())).unwrap();
@@ -217,6 +225,73 @@ fn a_shorter_copy_of_a_segment_takes_back_no_request() -> Result<(), Violation> 
         }
     }
     Ok(())
+}
+
+/// Two copies of one disk are one writer, as virtual machines are that were cloned with their memory.
+#[test]
+fn clones_that_write_one_segment_keep_each_others_requests() -> Result<(), Violation> {
+    for seed in 0..48 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (disk, user) = (&story.world.clients[0].disk, story.world.clients[0].user.clone());
+        let disks = [disk.copy(), disk.copy()];
+        let mut programs = disks.each_ref().map(|disk| Program::start(disk, &user, dice.rng()));
+        let (now, mut jobs) = (story.world.clock(crate::world::Who::Client(0)), Vec::new());
+        for _ in 0..6 {
+            for _ in 0..dice.below(12) {
+                jobs.push(submit(&mut programs[dice.below(2)], &mut story, now).unwrap());
+            }
+            let first = dice.below(2);
+            for at in [first, 1 - first] {
+                let (from, to) = (outbox(&disks[at]), outbox(&disks[1 - at]));
+                for name in from.names().unwrap() {
+                    from.read(&name).iter().for_each(|bytes| to.replace(&name, bytes).unwrap());
+                }
+            }
+            for (program, disk) in programs.iter_mut().zip(&disks) {
+                if dice.percent(50) {
+                    *program = Program::start(disk, &user, dice.rng());
+                }
+                program.turn(now, |it| check(it, &jobs, &BTreeSet::new())).unwrap();
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_home_that_lacks_a_segment_makes_no_request_until_it_is_back_or_given_up()
+-> Result<(), Violation> {
+    for seed in 0..24 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (disk, user) =
+            (story.world.clients[0].disk.copy(), story.world.clients[0].user.clone());
+        let (now, folder) = (story.world.clock(crate::world::Who::Client(0)), outbox(&disk));
+        let mut command = |dice: &mut Dice| {
+            if dice.percent(20) {
+                disk.power_loss(0);
+            }
+            submit(&mut Program::start(&disk, &user, dice.rng()), &mut story, now).map(drop)
+        };
+        (0..30).for_each(|_| command(&mut dice).unwrap());
+        let name =
+            dice.any(folder.names().unwrap().into_iter().filter(|it| it.contains('@'))).unwrap();
+        let bytes = folder.read(&name).unwrap();
+        folder.remove(&name).and_then(|()| folder.sync_names()).unwrap();
+        for _ in 0..30 {
+            assert!(matches!(command(&mut dice), Err(Error::Incomplete(_))), "seed {seed}");
+        }
+        match seed % 2 {
+            0 => folder.replace(&name, &bytes).unwrap(),
+            _ => assert!(repair(folder).unwrap() > 0),
+        }
+        (0..10).for_each(|_| command(&mut dice).unwrap());
+    }
+    Ok(())
+}
+
+fn submit(program: &mut Program, story: &mut Story, now: Now) -> Result<(JobId, Draft)> {
+    let draft = Draft { key: None, again: false, leave: false, ..story.draft("quick") };
+    Ok((program.turn(now, |it| it.save(vec![draft.clone()]))?[0], draft))
 }
 
 fn check(

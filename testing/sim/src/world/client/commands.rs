@@ -167,7 +167,7 @@ impl World {
         let (is_sound, lost) = match count_lost(&copy) {
             Err(Error::Damaged { .. }) => {
                 self.report.count("home: damage was repaired");
-                let repaired = store::repair(&*outbox);
+                let repaired = store::repair(outbox);
                 let lost = repaired.and_then(|_| count_lost(&copy));
                 (matches!(lost, Ok(0 | 1)), lost)
             }
@@ -181,7 +181,9 @@ impl World {
 
     /// Kills, power cuts and full disks may fail a call, but damage nothing.
     pub(super) fn check_outbox_error<T>(&mut self, result: &Result<T>) {
-        if let Err(error @ (Error::Damaged { .. } | Error::NoSuchJob(_))) = result {
+        if let Err(error @ (Error::Damaged { .. } | Error::Incomplete(_) | Error::NoSuchJob(_))) =
+            result
+        {
             self.checker.fail(Promise::P6, format!("on a sound disk, {error}"));
         }
     }
