@@ -6,6 +6,7 @@ use crate::{
     Error,
     node::ask_for_verdict,
     policy::{Institute, Policy, Quota, Rule, token_digest},
+    router::RuleCopies,
     store::Store,
 };
 use bytesize::ByteSize;
@@ -392,6 +393,8 @@ fn change(
     edit: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
 ) -> Result<(), Error> {
     store.change_policy(|policy| edit(policy, Now::system().wall_ms))?;
+    // An earlier report fits rules that are out of date and unchanged. A node that runs writes another.
+    store.save_rule_copies(&RuleCopies { digest: Default::default(), ..store.rule_copies() })?;
     confirm(store)
 }
 

@@ -3,12 +3,7 @@
 //! A failure here, such as a full disk, is logged and tried again. Routing goes on.
 
 use super::{Shared, lock};
-use crate::{
-    Error,
-    policy::Policy,
-    router::{RuleCopies, TICK},
-    store::Store,
-};
+use crate::{Error, policy::Policy, router::TICK, store::Store};
 use sealrun_mirror::Standing;
 use sealrun_protocol::PublicKeys;
 use sealrun_storage::on_thread;
@@ -38,7 +33,6 @@ struct Persister {
     store: Store,
     policy: Policy,
     policy_mark: Option<(u64, i64, i64)>,
-    copies: Option<RuleCopies>,
     membership_version: Option<u64>,
     unsaved_keys: BTreeMap<usize, PublicKeys>,
     accounts_version: u64,
@@ -56,7 +50,6 @@ impl Maintenance {
             store,
             policy: Policy::default(),
             policy_mark: None,
-            copies: None,
             membership_version: None,
             unsaved_keys: BTreeMap::new(),
         };
@@ -142,11 +135,10 @@ impl Persister {
         Ok(())
     }
 
-    fn save_rule_copies(&mut self) -> Result<(), Error> {
+    fn save_rule_copies(&self) -> Result<(), Error> {
         let copies = self.shared.hub.with(|router, now| router.rule_copies(now));
-        if self.copies.as_ref() != Some(&copies) {
+        if self.store.rule_copies() != copies {
             self.store.save_rule_copies(&copies)?;
-            self.copies = Some(copies);
         }
         Ok(())
     }
