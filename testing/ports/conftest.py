@@ -123,7 +123,7 @@ class Laptop:
 
     def finish(self, process: subprocess.Popen[str], code: int = 0) -> tuple[str, str]:
         stdout, stderr = process.communicate(timeout=LIMIT_SECONDS)
-        assert process.returncode == code, stdout + stderr
+        assert process.returncode == code, f"exit code {process.returncode}\n{stderr}\n{stdout[-2000:]}"
         return stdout, stderr
 
     def run(self, *args: str, code: int = 0) -> str:
@@ -182,6 +182,7 @@ def laptop(wine: None, cluster: Cluster, tmp_path: Path) -> Iterator[Laptop]:
         yield laptop
     finally:
         for process in laptop.started:
+            print(process.args, "exit code", process.poll())
             process.kill()
             process.wait()
         laptop.proxy.close()
