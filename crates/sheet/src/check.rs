@@ -190,12 +190,12 @@ impl Checker<'_> {
             |name| columns.is_mapped(name) || self.headings.iter().any(|it| is_alike(it, name));
         let lacks_column =
             task.require_key && unset.iter().any(|it| !is_needed(it) && !has_column(&it.name));
-        for heading in strays.into_iter().filter(|it| columns.is_mapped(it) || !columns.names(it)) {
+        let is_like = |heading: &str| unset.iter().any(|it| is_misspelt(heading, &it.name));
+        let is_used = |it: &str| columns.names(it) && !columns.is_mapped(it) && !is_like(it);
+        for heading in strays.into_iter().filter(|it| !is_used(it)) {
             let is_meant = lacks_column
-                || unset.iter().any(|param| {
-                    is_misspelt(heading, &param.name)
-                        || (!is_needed(param) && shares_words(heading, &param.name))
-                });
+                || is_like(heading)
+                || unset.iter().any(|it| !is_needed(it) && shares_words(heading, &it.name));
             if columns.may_skip(heading) && !columns.is_mapped(heading) && !is_meant {
                 self.checked.skipped.insert(heading.clone());
                 continue;

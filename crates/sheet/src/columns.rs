@@ -7,8 +7,8 @@ use sealrun_protocol::job_key::{BadKey, is_rounded};
 
 use super::{Problem, Row, is_comment};
 
-/// What R, pandas and databases write for an empty cell.
-const MISSING: [&str; 7] = ["NA", "N/A", "<NA>", "NaN", "nan", "NULL", "None"];
+/// What R, pandas, JavaScript and databases write for an empty cell.
+const MISSING: [&str; 8] = ["NA", "N/A", "<NA>", "NaN", "NULL", "None", "\\N", "undefined"];
 
 #[derive(Args, Default)]
 pub struct Columns {
@@ -136,8 +136,7 @@ impl Columns {
         params.append(&mut line.others);
         let (worker, task) =
             (worker.ok_or_else(|| empty("worker"))?, task.ok_or_else(|| empty("task"))?);
-        let is_key_missing =
-            is_made_of_gaps || key.as_deref().is_some_and(|it| MISSING.contains(&it));
+        let is_key_missing = is_made_of_gaps || key.as_deref().is_some_and(is_gap);
         let has_semicolons = line.has_semicolons;
         Ok(Row { number, worker, task, key, is_key_missing, cells: params, has_semicolons })
     }
@@ -159,7 +158,7 @@ impl Pattern {
     /// One such cell among others is more likely a value, as influenza's segment NA is.
     fn has_only_gaps(&self, line: &Line) -> bool {
         let mut values = self.headings().map(|heading| line.cell(heading)?.value.as_deref().ok());
-        values.all(|value| value.is_some_and(|it| MISSING.contains(&it)))
+        values.all(|value| value.is_some_and(is_gap))
     }
 
     /// `name` is that of the parameter or field that it makes.
@@ -241,4 +240,10 @@ fn source(text: &str) -> Result<(String, Source), &'static str> {
         false => Source::Column(source.into()),
     };
     Ok((param.into(), source))
+}
+
+/// People write a dash or a question mark.
+fn is_gap(cell: &str) -> bool {
+    MISSING.iter().any(|it| it.eq_ignore_ascii_case(cell))
+        || !cell.is_empty() && !cell.contains(char::is_alphanumeric)
 }

@@ -223,7 +223,7 @@ impl Client {
     pub(crate) async fn catch_up(&self, id: JobId) -> Result<Job> {
         let mut job = self.job(id).await?;
         if !job.state.is_over() {
-            self.briefly(job.worker_address, self.reach(id, Goal::Reply)).await.transpose()?;
+            self.briefly(job.worker_address, self.ask_how(&job)).await.transpose()?;
             job = self.job(id).await?;
         }
         let is_missing = |it: &Entry| it.receipt.is_some() && it.hint == Some(Hint::Missing);
@@ -244,6 +244,16 @@ impl Client {
             job = self.job(id).await?;
         }
         if job.contradiction { Err(Error::Contradiction(job.job)) } else { Ok(job) }
+    }
+
+    /// Waits for the worker's whole answer about an open job.
+    pub(super) async fn ask_how(&self, job: &Job) -> Result<Job> {
+        let now = self.reach(job.request, Goal::Reply).await?;
+        // A receipt says nothing of the present, and the outcome may follow it in another message.
+        match now.receipt_digest == job.receipt_digest || now.state.is_over() {
+            true => Ok(now),
+            false => self.reach(job.request, Goal::Reply).await,
+        }
     }
 
     fn lapsed_request(&self, job: JobId) -> Option<Signed> {

@@ -1,6 +1,6 @@
 //! The result of a job that is over.
 
-use super::{Client, State, updates::Goal};
+use super::{Client, State};
 use crate::{
     Error, Given, Job, Progress, Result, Saved, core::Entry, error::At, job::MAX_TEXT_BYTES,
     listing, transfers::Sources,
@@ -34,6 +34,7 @@ impl Client {
                 gone @ (Error::NotKept
                 | Error::Expired(_)
                 | Error::Lost(_)
+                | Error::Deleted(_)
                 | Error::Unreachable { .. }),
             ) => self.find_saved(&job, dir, progress).await.ok_or(gone)?,
             saved => saved?,
@@ -80,7 +81,17 @@ impl Client {
         if let Some(rest) = rest.await.ok()? {
             return on_thread(move || Some(rest.fill(&dir).ok()?.1)).await;
         }
-        let (blob, _) = self.signed_blob(id).await?;
+        let result = self.with_jobs(vec![id], move |it| it.core.book().job(id)?.result().ok()?);
+        let blob = match result.await.ok()?? {
+            Payload::Blob(blob) => blob,
+            Payload::Inline(signed) => {
+                let mut found = signed.clone();
+                let compare = move || {
+                    sealrun_archive::refill(&mut found, &dir).ok().filter(|_| found == signed)
+                };
+                return on_thread(compare).await;
+            }
+        };
         progress(Progress { total: blob.len, is_on_disk: true, ..Progress::default() });
         on_thread(move || {
             let listing = listing::load(&home, id)?;
@@ -158,7 +169,7 @@ impl Client {
     pub(super) async fn over(&self, id: JobId) -> Result<Job> {
         let mut job = self.job(id).await?;
         if !job.state.is_over() {
-            self.patiently(job.worker_address, self.reach(id, Goal::Reply)).await??;
+            self.patiently(job.worker_address, self.ask_how(&job)).await??;
             job = self.job(id).await?;
         }
         if job.state.is_over() { Ok(job) } else { Err(Error::NotOver(job.job)) }
