@@ -46,7 +46,20 @@ pub(crate) struct Manifest {
     /// That set's [`Set::gap`], on which the worker has acted.
     #[n(16)]
     pub unvouched: Option<SetId>,
+    /// A member may have forgotten a left cancel, and the others have yet to be read.
+    #[n(20)]
+    pub left_doubt: Option<LeftDoubt>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
+}
+
+/// The graver is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub(crate) enum LeftDoubt {
+    #[n(0)]
+    Rebooted,
+    #[n(1)]
+    Restored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -20,13 +20,17 @@ impl<D: Disk> Journal<D> {
         self.log.manifest()?.gap
     }
 
-    /// What it waits for, while a mirror that has rebooted may have forgotten another copy of this
-    /// worker. Entries commit meanwhile, but nothing should be done that must not happen twice.
+    /// What it waits for, while a mirror that has rebooted may have forgotten a left cancel or another
+    /// copy of this worker. Entries commit meanwhile,
+    /// but nothing should be done that must not happen twice.
     pub fn awaited_proof(&self) -> Option<String> {
         let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
             return Some("its mirrors to show that no other copy of it runs".into());
         };
-        let witnesses = leader.witnesses(manifest, &self.mirrors);
+        let mut witnesses = leader.witnesses(manifest, &self.mirrors);
+        if witnesses.is_empty() && manifest.left_doubt.is_some() {
+            witnesses.extend(self.mirrors.unread(manifest));
+        }
         (!witnesses.is_empty()).then(|| every_mirror(witnesses))
     }
 

@@ -98,7 +98,13 @@ impl Leader {
         };
         let awaited = note(self.awaited(&manifest, mirrors), &manifest.awaited);
         let unheard = note(self.witnesses(&manifest, mirrors), &manifest.unheard);
-        if (&awaited, &unheard) == (&manifest.awaited, &manifest.unheard) {
+        let may_lack_left = unheard.is_some()
+            || mirrors.left.is_unrecorded
+            || mirrors.unread(&manifest).next().is_some();
+        let left_doubt = may_lack_left.then(|| mirrors.left_doubt(&manifest)).flatten();
+        if (&awaited, &unheard, left_doubt)
+            == (&manifest.awaited, &manifest.unheard, manifest.left_doubt)
+        {
             return;
         }
         // One that was replaced for its silence will never be asked.
@@ -108,7 +114,7 @@ impl Leader {
         };
         let is_too_late = manifest.unheard.iter().flatten().any(has_left);
         let gap = manifest.gap.max(is_too_late.then_some(Gap::Foreign));
-        let next = Manifest { awaited, unheard, gap, ..Manifest::clone(&manifest) };
+        let next = Manifest { awaited, unheard, left_doubt, gap, ..Manifest::clone(&manifest) };
         log.append_manifest(self.term(), next);
     }
 
@@ -141,6 +147,12 @@ impl Leader {
             let noted = if doubt.is_restored { &manifest.awaited } else { &manifest.unheard };
             held >= seq && unheard.iter().all(|it| noted.iter().flatten().any(|&a| a == it.address))
         };
+        // Its report may end once the log has the cancels that it may lack, or says that it does not.
+        let noted_in =
+            if manifest.left_doubt.is_some() { seq } else { mirrors.left.recorded_through };
+        if held < noted_in {
+            return None;
+        }
         (held >= doubt.end && doubt.call.is_none_or(is_noted))
             .then_some(ToMirror::Level(self.ballot, restore))
     }

@@ -2,8 +2,8 @@
 //!
 //! Every reply says whether the mirror has anything, so a worker with nothing left sends nothing.
 
-use super::{Mirrors, Reply, has_majority};
-use crate::manifest::{Manifest, Member};
+use super::{Mirrors, Reply, has_gone_back, has_majority};
+use crate::manifest::{LeftDoubt, Manifest, Member};
 use sealrun_protocol::{
     Address, Hash, codec,
     left::{Item, MAX_ITEMS, Mark},
@@ -76,7 +76,28 @@ impl Mirrors {
                 && !self.is_unread(mirror)
         };
         let set = &manifest.members;
+        if self.unread(manifest).next().is_some()
+            && self.left_doubt(manifest) == Some(LeftDoubt::Restored)
+        {
+            return false;
+        }
         !set.iter().any(|mirror| self.is_unread(mirror)) || has_majority(set, is_read)
+    }
+
+    /// Why a majority may lack a cancel that was confirmed. Bringing a mirror's log level gives it
+    /// back no item, so the log keeps this until every member has been read.
+    pub fn left_doubt(&self, manifest: &Manifest) -> Option<LeftDoubt> {
+        let members = manifest.members.iter().filter(|it| !self.is_lost(it));
+        let doubts = members.filter_map(|it| match self.peers.state(it.address)? {
+            state if has_gone_back(state) => Some(LeftDoubt::Restored),
+            state if state.is_vouched.is_some() => None,
+            state => state.restored.map(|_| LeftDoubt::Rebooted),
+        });
+        doubts.max().max(manifest.left_doubt)
+    }
+
+    pub fn unread<'a>(&self, manifest: &'a Manifest) -> impl Iterator<Item = &'a Member> {
+        manifest.members.iter().filter(|it| self.is_unread(it) && !self.is_lost(it))
     }
 
     /// A new member has none of the left cancels, so a later majority might miss one. A set that
