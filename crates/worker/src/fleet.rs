@@ -8,11 +8,12 @@ mod plan;
 pub use lease::Lease;
 pub use plan::{Change, Index, Planner};
 
+use crate::config::own_text;
 use log::Log;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash,
-    fleet::{Entry, Fact, FactId, Head, Roster},
+    fleet::{Entry, Fact, FactId, Head, Kind, Membership, Roster},
     policy::End,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,6 +108,8 @@ pub struct Saved {
     expiries: BTreeMap<(Address, FactId), u64>,
     left: BTreeMap<Address, Option<u64>>,
     older: BTreeMap<Hash, Option<Vec<FactId>>>,
+    /// The `fleet` of the settings, and the worker time of the first record that has it so.
+    setting: Option<(Option<toml::Value>, u64)>,
 }
 
 impl Record {
@@ -176,9 +179,34 @@ impl Saved {
         })
     }
 
+    pub fn note_settings(&mut self, text: &str, time_ms: u64) {
+        let fleet =
+            own_text(text).parse::<toml::Table>().ok().and_then(|mut it| it.remove("fleet"));
+        self.setting.take_if(|(last, _)| *last != fleet);
+        self.setting.get_or_insert((fleet, time_ms));
+    }
+
+    /// The latest that the worker can have left, if that was under a release which did not record it.
+    pub fn unrecorded_leaving_ms(&self, fleet: Address) -> Option<u64> {
+        self.setting.as_ref().map(|(_, since_ms)| *since_ms).filter(|_| self.log(fleet).is_empty())
+    }
+
     /// Each fleet that the worker has been in, and when it left, if that is recorded.
     pub fn fleets(&self) -> impl Iterator<Item = (Address, Option<u64>)> {
         self.rosters.keys().map(|&fleet| (fleet, self.left.get(&fleet).copied().flatten()))
+    }
+
+    /// The tickets under which the worker was in a fleet before it came to be in `present`.
+    pub fn former_tickets(&self, worker: Address, present: Option<&Membership>) -> Vec<FactId> {
+        let mut tickets = Vec::new();
+        for (&fleet, roster) in &self.rosters {
+            let own = roster.parties(Kind::Worker).filter(|(_, it)| it.address() == Some(worker));
+            let former = own.filter(|(id, entry)| {
+                present.is_none_or(|it| it.fleet != fleet || it.party != *id && !entry.is_live())
+            });
+            tickets.extend(former.map(|(id, _)| id));
+        }
+        tickets
     }
 
     pub fn roster(&self, fleet: Address) -> Option<&Roster> {

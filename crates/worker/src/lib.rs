@@ -19,7 +19,7 @@ pub use config::{Applied, Config, ConfigError};
 pub use links::{Failover, Shares};
 pub use machine::Command;
 pub use sealrun_client::unseal_recovery;
-pub use setup::{InitOptions, address, check, has_run, identity, init, lock, release};
+pub use setup::{InitOptions, address, check, identity, init, lock, release};
 pub use shell::{
     Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, recover, retire, run, serve,
     serve_metrics, stop,

@@ -97,11 +97,6 @@ pub fn address(dir: &Path) -> Result<Address> {
     Ok(identity(dir)?.address())
 }
 
-/// Whether a worker has ever been started in this folder.
-pub fn has_run(dir: &Path) -> bool {
-    dir.join(JOURNAL).exists()
-}
-
 /// Lets a fenced copy run again. It will take over from any other.
 pub fn release(dir: &Path) -> Result<()> {
     identity(dir)?;

@@ -16,10 +16,11 @@ def restore(rig, name):
         shutil.rmtree(rig.dir / name), (rig.dir / f"{name}.backup").rename(rig.dir / name)
 
 
-def repeat_on_seq(rig):
+def repeat_on_seq(rig, host):
     rig.start_worker("seq")
+    until(lambda: "leading" in rig.cli("worker", "status", "--dir", host, ok=False).stdout, host, 90)
     rig.cli("run", "seq", "spend", "tag=back", "--wait", "90s", user="bob")
-    end_pauses(rig, "seq")
+    end_pauses(rig, "seq"), end_pauses(rig, host)
     rig.job("run", "seq", *FC1[:-1], "10s", user="bob")
     started_once(rig)
     if TRIGGER:
@@ -37,7 +38,7 @@ def case_a_worker_that_was_enrolled_after_the_backup():
         add_fleet_worker(rig, "seq2"), rig.cli("run", "seq2", *FC1), rig.kill("seq2")
         restore(rig, "hub"), restore(rig, "relay0")
         rig.start_relay(0), rig.start_worker("hub")
-        repeat_on_seq(rig)
+        repeat_on_seq(rig, "hub")
 
 
 def case_a_host_that_was_appointed_after_the_backup():
@@ -54,7 +55,7 @@ def case_a_host_that_was_appointed_after_the_backup():
         rig.cli("add", "server", rig.cli("worker", "address", "--dir", "server").stdout.strip(), user="bob")
         rig.cli("run", "server", "spend", "tag=alone", "--wait", "90s", user="bob")
         rig.start_worker("hub")
-        repeat_on_seq(rig)
+        repeat_on_seq(rig, "server")
 
 
 main(globals())

@@ -99,15 +99,16 @@ pub fn exit_code(error: &anyhow::Error) -> Option<ExitCode> {
             || matches!(cause.downcast_ref(), Some(sealrun_relay::Error::Mirror(FailedSync(_))))
     });
     let is_unconfirmed = error.chain().any(|cause| {
-        matches!(
-            cause.downcast_ref(),
-            Some(
-                sealrun_relay::Error::Unconfirmed(_)
-                    | sealrun_relay::Error::NotTaken
-                    | sealrun_relay::Error::NotDrained(_)
-                    | sealrun_relay::Error::NewestUnknown
+        cause.is::<super::admin::OwesKeys>()
+            || matches!(
+                cause.downcast_ref(),
+                Some(
+                    sealrun_relay::Error::Unconfirmed(_)
+                        | sealrun_relay::Error::NotTaken
+                        | sealrun_relay::Error::NotDrained(_)
+                        | sealrun_relay::Error::NewestUnknown
+                )
             )
-        )
     });
     is_failed_sync.then_some(FAILED_SYNC).or(is_unconfirmed.then_some(UNCONFIRMED)).map(Into::into)
 }

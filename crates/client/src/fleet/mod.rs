@@ -348,8 +348,15 @@ impl Fleet {
     }
 
     async fn publish_what_is_owed(&mut self) -> Result<()> {
-        let Some(edit) = self.replica.owed_edit(Now::system()) else { return Ok(()) };
-        self.publish(edit).await.map(drop)
+        // Confirming a host, beginning a census and answering it may each lead to the next.
+        for _ in 0..3 {
+            let Some(edit) = self.replica.owed_edit(Now::system()) else { break };
+            self.publish(edit).await?;
+            if !self.is_current() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn change<T>(&mut self, change: impl Fn(&mut Edit) -> Result<T, EditError>) -> Result<T> {

@@ -19,6 +19,9 @@ pub const MAX_KEYS: usize = 64;
 /// Of hashed keys, in each list of a call or an answer.
 pub const MAX_NAMES: usize = 2048;
 
+/// What a worker names that was removed so long ago that it may not read the roster.
+pub const UNREAD_APPOINTMENT: FactId = 0;
+
 /// Names one collection of the workers' keys. It is random, so no upload or waiver counts for another.
 pub type Round = u64;
 
@@ -81,6 +84,9 @@ pub struct Batch {
     /// It has entries of another branch of the roster's log, which may name workers.
     #[n(7)]
     pub has_orphans: Option<bool>,
+    /// After this, the worker may have refused a request for which it asks to hold a key.
+    #[n(8)]
+    pub deadline_ms: Option<u64>,
 }
 
 /// A worker in the sender's roster.
@@ -106,6 +112,9 @@ pub struct Upload {
     /// Keys whose jobs ended unstarted. Claims from an old book, or an earlier release, may count them as spent.
     #[n(3)]
     pub unstarted: Vec<Family>,
+    /// The worker's disk may have gone back, and its owner has yet to look into that. Never `Some(false)`.
+    #[n(4)]
+    pub has_gap: Option<bool>,
 }
 
 /// A worker under one ticket. Before it joins with another, it may spend keys by itself.
@@ -156,6 +165,9 @@ pub struct Done {
     /// For each hold, and then each spend.
     #[n(4)]
     pub rulings: Vec<Ruling>,
+    /// No key is held or spent in the fleet. Never `Some(false)`.
+    #[n(5)]
+    pub is_empty: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -200,8 +212,8 @@ pub enum Delay {
     /// From the workers with these names.
     #[n(4)]
     #[error(
-        "lacks the spent keys of {}. Start each of those workers once, and enrol again any that \
-         is running but still listed as invited. An administrator can give up a worker, or \
+        "lacks the spent keys of {}. Start each of those workers once, end any pause for keys that \
+         its journal may have lost, and enrol again any that is running but still listed as invited. An administrator can give up a worker, or \
          its unused ticket, with `sealrun fleet coordinator --without WORKER`",
         .0.join(", ")
     )]

@@ -5,6 +5,9 @@ use crate::{Address, coordinator::Round};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
 
+/// A random number that a worker draws when its journal may have lost entries of the roster's log.
+pub type Loss = u32;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Appointment {
     /// The greatest counts.
@@ -25,7 +28,7 @@ pub struct Appointment {
 pub struct Rank {
     #[n(0)]
     censuses: u64,
-    /// Random, for two administrators who begin a census at once.
+    /// Random, for two administrators who begin a census at once. Its upper half names any [`Loss`].
     #[n(1)]
     lot: u64,
     #[n(2)]
@@ -107,6 +110,17 @@ impl Roster {
         BTreeSet::from_iter(names).into_iter().collect()
     }
 
+    pub fn admin_names(&self) -> Vec<String> {
+        let admins = self.present(Kind::Person).filter(|(_, key)| self.is_admin(*key));
+        BTreeSet::from_iter(admins.map(|(it, _)| it.name.clone())).into_iter().collect()
+    }
+
+    /// Whether a census began after that loss. An earlier one may be among the entries that were lost.
+    pub fn has_census_for(&self, loss: Loss) -> bool {
+        let names_it = |it: &Appointment| it.rank.lot >> Loss::BITS == u64::from(loss);
+        self.facts().any(|(_, fact)| matches!(fact, Fact::Coordinator(it) if names_it(it)))
+    }
+
     /// The last coordinator may have let another machine use the ticket of a host that a recovery
     /// admitted. A census waits for that machine under this name, and its waiver has the recovery's ID.
     pub fn earlier_holders(&self) -> impl Iterator<Item = (FactId, String)> {
@@ -134,14 +148,15 @@ impl Edit {
             let mut entry = entry.clone();
             entry.keys.push(*user.ok_or_else(|| EditError::NotJoined(worker.into()))?);
             self.roster.insert(host, Fact::Party(entry));
-            self.insert_appointment(host, Origin::Census, Some(true));
+            self.insert_appointment(host, Origin::Census, Some(true), None);
             return Ok(());
         }
         match self.roster.appointment().filter(|_| !recover) {
             Some((_, last)) if last.origin == Origin::Ticket => {
                 self.add_appointment(host, Origin::Census)
             }
-            Some((_, last)) if last.host == host => {}
+            // It may have been enrolled again under another name, and cannot fetch from itself.
+            Some(_) if self.roster.coordinators_address() == entry.address() => {}
             Some((id, _)) => self.add_appointment(host, Origin::Move(id)),
             None => self.add_appointment(host, Origin::Census),
         }
@@ -184,6 +199,13 @@ impl Edit {
         host.map(|(host, machine)| self.add_appointment(host, Origin::First(machine))).is_some()
     }
 
+    /// A census at the same host. It outranks whatever that has lost, and waits for the other administrators.
+    pub(super) fn make_up_for(&mut self, loss: Loss) -> bool {
+        let last = self.roster.appointment().filter(|(_, it)| it.origin != Origin::Ticket);
+        last.map(|(_, it)| self.insert_appointment(it.host, Origin::Census, None, Some(loss)))
+            .is_some()
+    }
+
     /// Says that the log has every worker that the signer knows of. Returns whether that was awaited.
     pub(super) fn answer_census(&mut self) -> bool {
         self.stop_awaiting(&self.own_entries())
@@ -201,10 +223,16 @@ impl Edit {
     }
 
     fn add_appointment(&mut self, host: FactId, origin: Origin) {
-        self.insert_appointment(host, origin, None);
+        self.insert_appointment(host, origin, None, None);
     }
 
-    fn insert_appointment(&mut self, host: FactId, origin: Origin, admits_host: Option<bool>) {
+    fn insert_appointment(
+        &mut self,
+        host: FactId,
+        origin: Origin,
+        admits_host: Option<bool>,
+        loss: Option<Loss>,
+    ) {
         let last = self.roster.appointment().map(|(_, it)| it.rank).unwrap_or_default();
         let rank = match origin {
             Origin::Ticket | Origin::First(_) => {
@@ -212,7 +240,9 @@ impl Edit {
             }
             Origin::Move(_) => Rank { moves: last.moves.saturating_add(1), ..last },
             Origin::Census => {
-                Rank { censuses: last.censuses.saturating_add(1), lot: self.rng.u64(), moves: 0 }
+                let lot = self.rng.u64();
+                let lot = loss.map_or(lot, |it| u64::from(it) << Loss::BITS | lot >> Loss::BITS);
+                Rank { censuses: last.censuses.saturating_add(1), lot, moves: 0 }
             }
         };
         self.insert(Fact::Coordinator(Appointment { rank, host, origin, admits_host }));

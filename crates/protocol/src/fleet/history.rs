@@ -10,7 +10,7 @@ use super::{
     log::Log,
     state::State,
 };
-use crate::{Address, Hash, Identity, codec};
+use crate::{Address, Hash, Identity, codec, limits::MAX_LIFETIME_MS};
 use minicbor::{Decode, Encode};
 use std::{
     borrow::Cow,
@@ -55,6 +55,8 @@ pub(super) struct History {
     pub dropped: Vec<Address>,
     /// It grows whenever there may be something new to store.
     pub revision: u64,
+    /// The coordinator's time when it last had the same log. It orders no edit that had expired by then.
+    pub level_ms: u64,
     log: Log,
     /// Another branch, while its entries are coming.
     rival: Option<Log>,
@@ -85,6 +87,7 @@ impl History {
             roster,
             dropped,
             revision: 0,
+            level_ms: 0,
             log,
             rival: None,
             orphans,
@@ -130,6 +133,12 @@ impl History {
 
     pub fn left_edits(&self) -> impl Iterator<Item = &Change> {
         self.left.iter().filter(|change| change.edit().is_some())
+    }
+
+    /// When the newest left edit was made, or 0. Its author did not count on any that had expired.
+    pub fn last_left_ms(&self) -> u64 {
+        let expiries = self.left.iter().filter_map(Change::delta).map(|it| it.expires_ms);
+        expiries.max().unwrap_or(0).saturating_sub(MAX_LIFETIME_MS)
     }
 
     /// Whether the log has all that the issuer of this party's ticket knew.
@@ -265,6 +274,8 @@ impl History {
     ) -> Cow<'_, State> {
         let mut state = Cow::Borrowed(self.state());
         for change in changes {
+            // Only the coordinator may call a ticket expired.
+            let time_ms = if matches!(change, Change::Succession(..)) { 0 } else { time_ms };
             match state.judge(change, time_ms) {
                 Ok(effect) => state.to_mut().apply(effect),
                 Err(_) => refused(change),
@@ -273,17 +284,28 @@ impl History {
         state
     }
 
-    /// An edit that has expired stays until another has taken its place, since the coordinator's
-    /// clock decides, and it may have ordered the edit unheard.
+    /// An edit that has expired stays while the coordinator is silent, since that may have ordered it
+    /// unheard. So does one that was made in its place.
     fn drop_the_refused(&mut self) {
+        let (mut refused, newest_ms) = (self.refused_at(self.level_ms), self.last_left_ms());
+        for Delta { expires_ms, .. } in self.left.iter().filter_map(Change::delta) {
+            if !refused.is_empty() && self.level_ms < expires_ms && expires_ms <= newest_ms {
+                let later = self.refused_at(expires_ms);
+                refused.retain(|change| later.contains(change));
+            }
+        }
+        self.give_up(&refused);
+    }
+
+    fn refused_at(&self, time_ms: u64) -> Vec<Change> {
         let (length, mut refused) = (self.log.head().length, Vec::new());
         let census = self.state().rank.census();
-        self.with(&self.pending(), 0, |change| {
+        self.with(&self.pending(), time_ms, |change| {
             if change.delta().is_none_or(|it| it.seen <= length || it.census != census) {
                 refused.push(change.clone());
             }
         });
-        self.give_up(&refused);
+        refused
     }
 
     /// The left revocations and orders of administrators who are in office.

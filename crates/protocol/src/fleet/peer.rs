@@ -1,6 +1,6 @@
 //! Levels a party's log with a worker's, and hands the coordinator the changes that wait for it.
 
-use super::{Change, Entry, Head, Kind, Party, Refusal, entry::fitting, history::History};
+use super::{Change, Entry, Head, Kind, Loss, Party, Refusal, entry::fitting, history::History};
 use crate::{
     Address, Identity, Now, Rng,
     coordinator::{Answer, Call, Line, Question},
@@ -41,6 +41,9 @@ pub struct Page {
     /// The worker's clock.
     #[n(4)]
     pub time_ms: u64,
+    /// The worker's journal may have lost entries, and no census has made up for that.
+    #[n(5)]
+    pub loss: Option<Loss>,
 }
 
 /// How long to wait for each answer, and how long if the relay says that the worker is off.
@@ -86,6 +89,7 @@ pub(super) struct Heard {
     pub answered: Vec<Change>,
     pub refusal: Option<(Change, Refusal)>,
     pub time_ms: u64,
+    pub loss: Option<Loss>,
 }
 
 impl Peer {
@@ -119,14 +123,14 @@ impl Peer {
         let (_, answer) = self.line.handle_link(event)?;
         let (mut talk, Answer::Log(page)) = (self.talk.take()?, answer) else { return None };
         self.is_absent = false;
-        let Page { head, is_member, time_ms, .. } = page;
+        let Page { head, is_member, time_ms, loss, .. } = page;
         if let Some(offer) = talk.answer(page, history) {
             self.call(talk, offer, now);
             return None;
         }
         let (Talk { began, answered, refusal, .. }, is_level) =
             (talk, head == history.log().head());
-        Some(Heard { began, is_level, is_member, answered, refusal, time_ms })
+        Some(Heard { began, is_level, is_member, answered, refusal, time_ms, loss })
     }
 
     pub fn handle_timeout(&mut self, now: Now) {

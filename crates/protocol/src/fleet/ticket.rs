@@ -73,13 +73,6 @@ impl Ticket {
     }
 }
 
-impl Membership {
-    /// Whether the fleet had no coordinator when the ticket was made.
-    pub fn predates_coordinator(&self) -> bool {
-        self.rank.unwrap_or_default() == Rank::default()
-    }
-}
-
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&to_line(Self::prefix(self.kind), self))

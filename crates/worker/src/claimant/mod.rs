@@ -52,6 +52,8 @@ pub struct Claimant {
 
     doubts: BTreeSet<Family>,
     holds: VecDeque<String>,
+    /// Those of them, or of the batch under way, that no request waits for any longer.
+    withdrawn: BTreeSet<Family>,
     spends: BTreeMap<JobId, String>,
     /// The spends that only look for a rival, and let nothing start.
     looks: BTreeSet<JobId>,
@@ -59,10 +61,22 @@ pub struct Claimant {
     upload_for: Option<Vec<String>>,
     /// The keys that are left, the next one last.
     upload: Option<(Round, Vec<Family>)>,
+    /// The coordinator has all that the ledger has, and waits for the owner's word on its gap.
+    is_upload_doubted: bool,
+    emptiness: Emptiness,
     /// Each with the end of its lifetime.
     rulings: BTreeMap<JobId, (Ruling, Duration)>,
     events: VecDeque<Event>,
     rng: Rng,
+}
+
+/// The owner's question of whether the coordinator has any claim. Only a later batch can answer it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Emptiness {
+    Unasked,
+    Due,
+    Asked,
+    Known(bool),
 }
 
 struct Flight {
@@ -114,6 +128,8 @@ pub trait Ledger {
     fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
     /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
+    /// Whether its disk may have gone back, and its owner has yet to look into that.
+    fn may_lack_own_keys(&self) -> bool;
     fn has_orphans(&self) -> bool;
     fn is_unfinished(&self, job: JobId) -> bool;
 }
@@ -133,10 +149,13 @@ impl Claimant {
             flight: None,
             doubts,
             holds: VecDeque::new(),
+            withdrawn: BTreeSet::new(),
             spends: BTreeMap::new(),
             looks: BTreeSet::new(),
             upload_for: None,
             upload: None,
+            is_upload_doubted: false,
+            emptiness: Emptiness::Unasked,
             rulings: BTreeMap::new(),
             events: VecDeque::new(),
             rng,
@@ -144,8 +163,7 @@ impl Claimant {
     }
 
     /// Nothing that an earlier coordinator said, or has yet to say, starts a job after this.
-    pub fn follow(&mut self, view: Option<&View>) {
-        let next = view.and_then(|view| Some((view.appointment, view.address?)));
+    pub fn follow(&mut self, next: Option<(FactId, Address)>) {
         self.ask_soon();
         if mem::replace(&mut self.coordinator, next) == next {
             return;
@@ -154,6 +172,7 @@ impl Claimant {
             self.put_back(flight);
         }
         self.rulings.clear();
+        self.is_upload_doubted = false;
         (self.round, self.upload, self.delay) = (None, None, None);
         let remote = next.filter(|(_, host)| *host != self.identity.address());
         self.line = remote.map(|(_, host)| Line::new(self.identity.clone(), host, self.rng.fork()));
@@ -171,9 +190,30 @@ impl Claimant {
         (self.ask_at, self.delays) = (Duration::ZERO, 0);
     }
 
-    /// It ends in one [`Event::Hold`].
+    pub fn ask_if_book_is_empty(&mut self) {
+        self.emptiness = Emptiness::Due;
+        self.ask_soon();
+    }
+
+    /// `None` until the coordinator has answered that question.
+    pub fn is_book_empty(&self) -> Option<bool> {
+        if let Emptiness::Known(is_empty) = self.emptiness { Some(is_empty) } else { None }
+    }
+
+    /// It ends in one [`Event::Hold`], unless it is withdrawn in time.
     pub fn hold(&mut self, key: String) {
-        self.holds.push_back(key);
+        if !self.withdrawn.remove(&Family::of(&key)) {
+            self.holds.push_back(key);
+        }
+    }
+
+    pub fn withdraw(&mut self, key: Family) {
+        self.withdrawn.insert(key);
+    }
+
+    /// For the batch that was just drafted.
+    pub fn set_deadline(&mut self, deadline_ms: Option<u64>) {
+        self.flight.iter_mut().for_each(|flight| flight.batch.deadline_ms = deadline_ms);
     }
 
     pub fn spend(&mut self, job: JobId, key: String) {
@@ -288,12 +328,19 @@ impl Claimant {
                 Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
             }
         }
+        if self.emptiness == Emptiness::Due {
+            self.emptiness = Emptiness::Asked;
+        }
         let mut jobs = Vec::new();
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() {
             batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
+            for key in batch.holds.extract_if(.., |key| self.withdrawn.remove(&Family::of(key))) {
+                // An earlier batch may have got it unheard.
+                self.doubts.insert(Family::of(&key));
+            }
             // The key of a job that has ended may have been freed, and must stay so.
             let spends =
                 self.spends.extract_if(.., |_, _| true).filter(|it| ledger.is_unfinished(it.0));
@@ -318,7 +365,8 @@ impl Claimant {
         let is_idle = self.doubts.is_empty()
             && self.holds.is_empty()
             && self.spends.is_empty()
-            && self.upload_for.is_none();
+            && self.upload_for.is_none()
+            && !matches!(self.emptiness, Emptiness::Due | Emptiness::Asked);
         let at = if is_idle || self.delay.is_some() { self.ask_at } else { Duration::ZERO };
         (self.coordinator.is_some() && self.flight.is_none()).then_some(at)
     }
@@ -328,7 +376,9 @@ impl Claimant {
         view: &View,
         ledger: &mut L,
     ) -> Result<Option<Upload>, L::Error> {
-        let Some(round) = self.round else { return Ok(None) };
+        let has_gap = ledger.may_lack_own_keys();
+        self.is_upload_doubted &= has_gap;
+        let Some(round) = self.round.filter(|_| !self.is_upload_doubted) else { return Ok(None) };
         self.upload.take_if(|(begun_in, _)| *begun_in != round);
         let (_, left) = self.upload.get_or_insert_with(|| (round, ledger.keys()));
         let (mut keys, mut unstarted) = (Vec::new(), Vec::new());
@@ -340,17 +390,26 @@ impl Claimant {
             }
         }
         let workers = (left.len() <= MAX_NAMES).then(|| view.enrolments().collect());
-        Ok(Some(Upload { round, keys, workers, unstarted }))
+        Ok(Some(Upload { round, keys, workers, unstarted, has_gap: has_gap.then_some(true) }))
     }
 
     /// Returns why the next batch should wait.
     fn handle_done(&mut self, mut flight: Flight, done: Done, now: Duration) -> Option<Delay> {
         (self.turn, self.round) = (done.next_turn, Some(done.round));
+        if self.emptiness == Emptiness::Asked && flight.batch.upload.is_none() {
+            self.emptiness = Emptiness::Known(done.is_empty.is_some());
+        }
+        // An administrator may have given up the keys that it has lost.
+        self.is_upload_doubted &= done.delay.is_some();
         self.events.extend(flight.batch.frees.drain(..).map(|(key, _)| Event::Settled(key)));
         if let Some((part, (round, left))) = flight.batch.upload.as_ref().zip(self.upload.as_mut())
         {
             left.truncate(left.len().saturating_sub(MAX_NAMES));
             let is_whole = part.workers.is_some() && *round == done.round;
+            if is_whole && !done.has_upload {
+                (self.upload, self.is_upload_doubted) = (None, true);
+                return done.delay;
+            }
             self.events.extend(self.upload_for.clone().filter(|_| is_whole).map(Event::Uploaded));
             return None;
         }
@@ -362,6 +421,7 @@ impl Claimant {
         let until = flight.sent_at.unwrap_or_default() + RULING_LIFETIME;
         let (of_holds, of_spends) = done.rulings.split_at(flight.batch.holds.len());
         for (key, &ruling) in flight.batch.holds.iter().zip(of_holds) {
+            self.withdrawn.remove(&Family::of(key));
             self.events.push_back(Event::Hold(Family::of(key), ruling));
         }
         self.rulings.retain(|_, (_, until)| now < *until);

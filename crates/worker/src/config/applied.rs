@@ -1,7 +1,8 @@
 //! What tells an edit of the journal's settings from a file that a backup has brought back.
 
 use super::{Config, ConfigError, SEPARATOR, own_text};
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, fleet::FactId};
+use std::sync::Arc;
 use toml_edit::DocumentMut;
 
 /// A worker needs these to reach its journal at all, so the file always has a say in them.
@@ -16,6 +17,8 @@ pub struct Applied {
     pub text: String,
     /// It may have been copied from another worker's folder. Those releases did not say.
     pub worker: Option<Address>,
+    /// The tickets of its earlier stays in fleets. No coordinator waits for a worker that uses one again.
+    pub former_tickets: Arc<Vec<FactId>>,
 }
 
 /// The journal's settings, as they replace those of files that are out of date.
@@ -33,8 +36,13 @@ impl Applied {
         };
         match saved.split_once(SEPARATOR) {
             Some((head, text)) => {
-                let (revision, worker) = head.split_once(' ').unwrap_or((head, ""));
-                Self { revision: parse(revision), text: text.into(), worker: worker.parse().ok() }
+                let mut words = head.split(' ');
+                Self {
+                    revision: words.next().and_then(parse),
+                    worker: words.next().and_then(|it| it.parse().ok()),
+                    former_tickets: Arc::new(words.filter_map(|it| it.parse().ok()).collect()),
+                    text: text.into(),
+                }
             }
             None => Self { text: saved.into(), ..Self::default() },
         }
@@ -43,7 +51,8 @@ impl Applied {
     pub fn to_text(&self) -> String {
         let (term, number) = self.revision.unwrap_or_default();
         let worker = self.worker.map(|it| it.to_string()).unwrap_or_default();
-        format!("{term}.{number} {worker}{SEPARATOR}{}", self.text)
+        let tickets = String::from_iter(self.former_tickets.iter().map(|it| format!(" {it}")));
+        format!("{term}.{number} {worker}{tickets}{SEPARATOR}{}", self.text)
     }
 }
 
@@ -74,8 +83,9 @@ impl Config {
         Self::parse(&Vec::from_iter(texts).join(&SEPARATOR.to_string()))
     }
 
-    /// The journal's text `saved`, with the edits that this file has made to its connection.
-    pub(crate) fn restore(&self, saved: &str) -> Result<Restored, ConfigError> {
+    /// The journal's text `saved`, with the edits that this file has made to its connection. So it
+    /// is with a ticket that is none of the `former` ones, since its fleet counts on the worker.
+    pub(crate) fn restore(&self, saved: &str, former: &[FactId]) -> Result<Restored, ConfigError> {
         let table = |text: &str| own_text(text).parse::<toml::Table>();
         let (file, journal) = (table(&self.text)?, table(saved)?);
         let base = self.applied.as_ref().and_then(|it| table(&it.text).ok());
@@ -86,8 +96,9 @@ impl Config {
         edited.retain(|_| !self.text.is_empty());
         edited.sort();
         edited.dedup();
-        let (kept, dropped): (Vec<_>, _) =
-            edited.into_iter().partition(|key| CONNECTION.contains(&key.as_str()));
+        let is_enrolled = self.fleet.as_ref().is_some_and(|it| !former.contains(&it.party));
+        let is_kept = |key: &String| CONNECTION.contains(&&**key) || key == "fleet" && is_enrolled;
+        let (kept, dropped): (Vec<_>, _) = edited.into_iter().partition(is_kept);
 
         let (own, included) = saved.split_at(own_text(saved).len());
         let (mut merged, mut file): (DocumentMut, DocumentMut) =

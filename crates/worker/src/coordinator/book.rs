@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, KeyName,
     coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round, Uploader},
-    fleet::{FactId, Party},
+    fleet::{FactId, Loss, Party},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +33,10 @@ pub enum Record {
     /// Another worker has seen this ticket used, which the relay may hide from the host.
     #[n(6)]
     Used(#[n(0)] FactId),
+    /// The journal may have lost entries of the roster's log, and with them whole workers. Only an
+    /// administrator's census that names this number makes up for that.
+    #[n(7)]
+    Loss(#[n(0)] Option<Loss>),
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -50,12 +54,16 @@ pub struct Office {
     /// The only appointment that may fetch the claims.
     #[n(4)]
     pub handed_to: Option<FactId>,
+    /// The census only checks a book that was whole. Never `Some(false)`.
+    #[n(5)]
+    pub is_recount: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Subject {
     Office,
     Gap,
+    Loss,
     Uploaded(Uploader),
     Used(FactId),
 }
@@ -64,6 +72,7 @@ pub enum Subject {
 pub struct Book {
     pub office: Option<Office>,
     pub has_gap: bool,
+    pub loss: Option<Loss>,
     uploaded: BTreeMap<Uploader, Round>,
     used_tickets: BTreeSet<FactId>,
     /// Under a name, and a place in `workers`. Only uploads give a name to several.
@@ -79,6 +88,7 @@ impl Record {
         match *self {
             Self::Office(_) => Some(Subject::Office),
             Self::Gap(_) => Some(Subject::Gap),
+            Self::Loss(_) => Some(Subject::Loss),
             Self::Uploaded(worker, _) => Some(Subject::Uploaded(worker)),
             Self::Used(ticket) => Some(Subject::Used(ticket)),
             Self::Claims(_) | Self::Free(..) | Self::Clear => None,
@@ -91,6 +101,7 @@ impl Book {
         match record {
             Record::Office(office) => self.office = Some(*office),
             Record::Gap(has_gap) => self.has_gap = *has_gap,
+            Record::Loss(loss) => self.loss = *loss,
             Record::Uploaded(worker, round) => _ = self.uploaded.insert(*worker, *round),
             Record::Claims(Claims { worker, claim, names }) => {
                 let place = self.place(*worker);
@@ -119,6 +130,7 @@ impl Book {
         Some(match subject {
             Subject::Office => Record::Office(self.office?),
             Subject::Used(ticket) => Record::Used(ticket),
+            Subject::Loss => Record::Loss(self.loss),
             Subject::Gap => Record::Gap(self.has_gap),
             Subject::Uploaded(worker) => Record::Uploaded(worker, *self.uploaded.get(&worker)?),
         })
@@ -136,6 +148,10 @@ impl Book {
 
     pub fn claims_to(&self, name: KeyName) -> impl Iterator<Item = (Address, Claim)> {
         self.claims.rows_of(name).into_iter().map(|row| self.read(row))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
     }
 
     pub fn held_by(&self, worker: Address) -> impl Iterator<Item = KeyName> {
@@ -183,20 +199,36 @@ impl Book {
     }
 
     /// The names of the workers that may have spent keys which it lacks.
-    pub fn awaited(&self, Office { round, is_census, .. }: Office, view: &View) -> Vec<String> {
-        let is_awaited = |id: &FactId, worker: &Party| match worker.address() {
-            Some(worker) if self.is_uploader(Uploader { ticket: *id, worker }, round) => false,
-            Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
-            None if self.used_tickets.contains(id) => is_census,
-            // The relay can hide that a ticket has been used.
-            None => is_census && (worker.is_live() || view.doubtful.contains(id)),
-        };
-        let workers = view.workers.iter().filter(|(id, it)| is_awaited(id, it));
+    pub fn awaited(&self, office: Office, view: &View) -> Vec<String> {
+        let Office { round, is_census, .. } = office;
+        let workers = view.workers.iter().filter(|(id, it)| self.lacks(id, it, office, view));
         // No upload can show that a ticket had no other holder.
         let holders = view.earlier_holders.iter().filter(|_| is_census);
         let all = workers.map(|(id, it)| (id, &it.name)).chain(holders);
         let names = all.filter(|(id, _)| !view.waived.contains(&(round, **id))).map(|it| it.1);
         BTreeSet::from_iter(names).into_iter().cloned().collect()
+    }
+
+    /// Whether a key that this worker's ledger has lost may have no other record.
+    pub fn relies_on(&self, worker: Address, office: Office, view: &View) -> bool {
+        view.tickets_of(worker).any(|uploader @ Uploader { ticket, .. }| {
+            let entry = &view.workers[&ticket];
+            let was_known = entry.is_new.is_some() || self.uploaded.contains_key(&uploader);
+            self.lacks(&ticket, entry, office, view)
+                && !(office.is_recount.is_some() && was_known)
+                && !view.waived.contains(&(office.round, ticket))
+        })
+    }
+
+    fn lacks(&self, id: &FactId, worker: &Party, office: Office, view: &View) -> bool {
+        let Office { round, is_census, .. } = office;
+        match worker.address() {
+            Some(worker) if self.is_uploader(Uploader { ticket: *id, worker }, round) => false,
+            Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
+            None if self.used_tickets.contains(id) => is_census,
+            // The relay can hide that a ticket has been used.
+            None => is_census && (worker.is_live() || view.doubtful.contains(id)),
+        }
     }
 
     fn read(&self, (name, place): Row) -> (Address, Claim) {

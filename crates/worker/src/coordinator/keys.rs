@@ -34,7 +34,9 @@ impl Judge<'_> {
     pub fn upload(&mut self, office: Office) -> bool {
         let had_all = self.book.has_upload(self.worker, office.round, self.view);
         let upload = self.batch.upload.as_ref().filter(|_| self.is_member || !had_all);
-        let Some(Upload { round, keys, workers, unstarted }) = upload else { return had_all };
+        let Some(Upload { round, keys, workers, unstarted, has_gap }) = upload else {
+            return had_all;
+        };
         self.give_up(unstarted.iter().map(|&key| (key, Claim::Spent)));
         let names = BTreeSet::from_iter(keys.iter().map(|&key| self.view.namer.name(key)));
         self.add_claims(Claim::Spent, names.iter().copied().collect());
@@ -42,6 +44,9 @@ impl Judge<'_> {
             return had_all;
         };
         self.records.extend(self.book.news(workers, self.view));
+        if has_gap.is_some() && self.book.relies_on(self.worker, office, self.view) {
+            return had_all;
+        }
         // All that the worker has is spent now, so these were freed by records that are lost.
         self.drop_claims(self.book.held_by(self.worker).filter(|it| !names.contains(it)).collect());
         let tickets = self.view.tickets_of(self.worker);

@@ -21,7 +21,7 @@ use sealrun_protocol::{
     Address, Identity, KeyName, Rng,
     coordinator::{
         Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, Question,
-        Status,
+        Status, UNREAD_APPOINTMENT,
     },
     fleet::Origin,
     limits::MAX_NAME_BYTES,
@@ -45,6 +45,7 @@ pub struct Context<'a> {
     pub has_room: bool,
     /// The journal's mirrors have shown that no other copy of the host has run.
     pub is_proven: bool,
+    pub time_ms: u64,
 }
 
 /// The answer leaves once the records, and all before them, are committed.
@@ -68,9 +69,12 @@ impl Coordinator {
     /// A session has proved the caller's address.
     pub fn handle_call(&mut self, caller: Address, call: &Call, cx: Context) -> Option<Reply> {
         let Context { book, view, .. } = cx;
+        // It is given no key, so it need not know who gives them.
+        let is_left_out =
+            call.appointment == UNREAD_APPOINTMENT && view.joined.get(&caller) == Some(&false);
         if !is_within_limits(&call.question) {
             return None;
-        } else if call.appointment != view.appointment {
+        } else if call.appointment != view.appointment && !is_left_out {
             return Some(Reply::not_now(Delay::Roster));
         } else if book.has_gap {
             return Some(Reply::not_now(Delay::Journal));
@@ -134,6 +138,11 @@ impl Coordinator {
             return Reply::not_now(cx.filling());
         } else if batch.turn != turn {
             return Reply::hint(Answer::Turn(turn));
+        } else if batch.deadline_ms.is_some_and(|it| it <= cx.time_ms) {
+            // The worker then makes its batch anew, with the keys that it still wants.
+            let turn = self.rng.u64();
+            self.turns.insert(worker, turn);
+            return Reply::hint(Answer::Turn(turn));
         } else if batch.upload.is_some() && !cx.has_room {
             return Reply::not_now(Delay::Journal);
         } else if office.is_census && knows_more {
@@ -170,7 +179,9 @@ fn decide(
         rulings.extend(judge.rule(&batch.holds, Claim::Held));
         rulings.extend(judge.rule(&batch.spends, Claim::Spent));
     }
-    (judge.records, Done { next_turn, round: office.round, has_upload, delay, rulings })
+    let is_idle = batch.upload.is_none() && rulings.is_empty();
+    let is_empty = (is_idle && has_upload && delay.is_none() && book.is_empty()).then_some(true);
+    (judge.records, Done { next_turn, round: office.round, has_upload, delay, rulings, is_empty })
 }
 
 /// This host has given no key since its roster showed the next appointment.
@@ -224,6 +235,8 @@ impl Context<'_> {
             return Some(self.filling());
         } else if !(self.has_room && self.is_proven) {
             return Some(Delay::Journal);
+        } else if self.book.loss.is_some() {
+            return Some(Delay::Administrators(self.view.admin_names.clone()));
         }
         let (workers, admins) = (self.book.awaited(office, self.view), &self.view.awaited_admins);
         let admins =

@@ -59,8 +59,11 @@ impl Takeover {
             None if is_host => self.take_office(cx),
             // A host that has been succeeded may have yet to hand over.
             _ if book.has_gap => {
-                let census =
-                    |it| Record::Office(Office { round: self.rng.u64(), is_census: true, ..it });
+                let census = |it: Office| {
+                    let was_whole = !it.is_census && it.is_filled || it.is_recount.is_some();
+                    let it = Office { is_recount: was_whole.then_some(true), ..it };
+                    Record::Office(Office { round: self.rng.u64(), is_census: true, ..it })
+                };
                 book.office.map(census).into_iter().chain([Record::Gap(false)]).collect()
             }
             Some(office) if !office.is_filled && cx.has_room => self.fill(office, cx, now),
@@ -96,6 +99,7 @@ impl Takeover {
             is_filled: matches!(view.origin, Origin::First(_)),
             is_census: view.origin == Origin::Census,
             handed_to: None,
+            is_recount: None,
         };
         vec![Record::Office(office)]
     }

@@ -31,6 +31,10 @@ impl Table {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.lists.iter().all(Vec::is_empty)
+    }
+
     /// In order.
     pub fn rows_of(&self, name: KeyName) -> Vec<Row> {
         let list = self.lists.get(index(name)).into_iter().flatten();

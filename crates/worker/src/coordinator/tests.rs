@@ -76,6 +76,7 @@ impl Census {
             is_filled: true,
             is_census: true,
             handed_to: None,
+            is_recount: None,
         });
         Self { coordinator: Coordinator::new(identity, rng), book, view }
     }
@@ -83,14 +84,20 @@ impl Census {
     fn upload(&mut self, ticket: u64, has_orphans: Option<bool>) -> Answer {
         let Answer::Turn(turn) = self.call(Question::Keys(Batch::default())) else { panic!() };
         let workers = Some(vec![Enrolment { ticket, is_used: true }]);
-        let upload = Some(Upload { round: 1, keys: Vec::new(), workers, unstarted: Vec::new() });
+        let upload = Some(Upload {
+            round: 1,
+            keys: Vec::new(),
+            workers,
+            unstarted: Vec::new(),
+            has_gap: None,
+        });
         self.call(Question::Keys(Batch { turn, upload, has_orphans, ..Batch::default() }))
     }
 
     fn call(&mut self, question: Question) -> Answer {
         let Self { coordinator, book, view } = self;
         let call = Call { number: 1, appointment: view.appointment, question };
-        let context = Context { book, view, has_room: true, is_proven: true };
+        let context = Context { book, view, has_room: true, is_proven: true, time_ms: 0 };
         let Reply { records, answer, .. } =
             coordinator.handle_call(WORKER, &call, context).unwrap();
         records.iter().for_each(|record| book.apply(record));

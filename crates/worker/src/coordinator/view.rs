@@ -22,6 +22,7 @@ pub struct View {
     pub earlier_holders: BTreeMap<FactId, String>,
     /// The names of the administrators whose word a census waits for.
     pub awaited_admins: Vec<String>,
+    pub admin_names: Vec<String>,
     pub restrictions: u64,
     /// Those that have been removed too.
     pub workers: BTreeMap<FactId, Party>,
@@ -50,6 +51,7 @@ impl View {
             doubtful: roster.awaited().collect(),
             earlier_holders: roster.earlier_holders().collect(),
             awaited_admins: roster.awaited_admins(),
+            admin_names: roster.admin_names(),
             restrictions: roster.restrictions(),
             workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),
             joined: BTreeMap::new(),

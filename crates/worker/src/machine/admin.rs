@@ -47,8 +47,10 @@ pub enum Command {
     },
     /// A reload that is answered at once, since the mirrors that would confirm it may be gone.
     Reread,
-    /// Answers with why a reload would need `force`, or else with null.
+    /// Answers with why a reload would need `force`, or else with null. It fails if the files remove a guard.
     Misfits,
+    /// Answers with what a move to another fleet would give up, or else with null.
+    Ties,
     /// Accepts no new jobs, and finishes those that it has.
     Drain,
     /// Starts no more jobs. The shell then exits, with `wait` only once the running ones have ended.
@@ -135,6 +137,7 @@ impl<D: Disk> Worker<D> {
                 self.change_mode(Mode::Draining, Mode::Open);
                 return self.confirm_reload(number, force);
             }
+            Command::Ties => return self.answer_about_ties(number),
             Command::Users => Ok(self.users()),
             Command::Export => Ok(self.export(0)?),
             Command::ExportFrom { entry } => Ok(self.export(entry)?),

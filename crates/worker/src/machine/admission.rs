@@ -236,6 +236,7 @@ impl<D: Disk> Worker<D> {
                     self.reserve(4096)?;
                 }
                 self.record(Record::Settled(head, statement))?;
+                self.unpark(&request);
                 self.sessions.watch(caller.session, job);
                 self.uploads.park(job, self.now.tick, &mut self.effects);
                 if let Some(Spent::Own(used)) = spent.filter(|_| alias) {
@@ -244,7 +245,7 @@ impl<D: Disk> Worker<D> {
                     } else if !self.state.has_passed(head.deadline_ms) {
                         let sources = request.sources.iter().flatten();
                         let permits = Vec::from_iter(sources.filter_map(|it| it.permit));
-                        self.release(used.job, head.grant, &permits)?;
+                        self.release_by_repeat(used.job, head.grant, &permits)?;
                     }
                     self.report_use(caller.session, &used);
                 }

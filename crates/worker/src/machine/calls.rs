@@ -195,7 +195,7 @@ impl<D: Disk> Worker<D> {
                 self.rotate(caller, grant, (&keys, consent), &borrowers)?
             }
             ClientMessage::Release(job, grant, permits) => {
-                self.ask_to_release(caller, job, grant, &permits.unwrap_or_default())?
+                self.ask_to_release(caller, job, grant, permits.as_deref())?
             }
             ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, mark) => self.report_to_fleet(caller, number, &mark),

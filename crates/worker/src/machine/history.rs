@@ -100,12 +100,13 @@ impl<D: Disk> Worker<D> {
             (None, true) if self.state.is_shared_with(user, job) => *self.state.jobs.get(job)?,
             (_, true) => return None,
         };
-        (!filter.open || !self.has_ended(known)).then_some(known)
+        (!filter.open || !self.has_ended(known) || self.is_withheld(job)).then_some(known)
     }
 
     fn history_row(&mut self, accepted: &Accepted, known: Job) -> Result<Row> {
         let (job, request) = (accepted.head.job, codec::decode::<Request>(&accepted.request.body)?);
-        let ending = self.has_ended(known).then(|| self.ending(job, known)).transpose()?;
+        let is_told = self.has_ended(known) && !self.is_withheld(&job);
+        let ending = is_told.then(|| self.ending(job, known)).transpose()?;
         Ok(Row {
             job,
             user: request.user,

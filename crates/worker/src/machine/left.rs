@@ -177,8 +177,11 @@ impl<D: Disk> Worker<D> {
             due.into_iter().try_for_each(|undecided| self.try_wish(undecided))?;
         }
         self.keep_parked_cancels()?;
-        // A change of members may be what gives the journal room again.
-        let is_done = self.has_recorded_left_cancels() || !self.can_record();
+        // A change of members may be what gives the mirrors room again, but never this disk.
+        let needs_a_move = !self.journal.has_room()
+            && self.journal.has_room_on_disk()
+            && (self.left.cancels.is_empty() || self.commits.is_backed_up());
+        let is_done = self.has_recorded_left_cancels() || needs_a_move;
         if self.journal.is_left_unrecorded() && is_done {
             self.append_batch()?;
             self.journal.note_left_recorded();
@@ -188,10 +191,15 @@ impl<D: Disk> Worker<D> {
 
     /// A request waits until every cancel has been read.
     pub(super) fn left_can_go_on(&self) -> bool {
-        let may_submit = || self.journal.has_read_left(0);
+        let may_submit = || self.journal.has_read_left(0) && self.can_record();
         (!self.left.cancels.is_empty() || !self.left.due.is_empty() && may_submit())
-            && self.can_record()
+            && self.can_record_a_cancel()
             && !self.awaits_roster()
+    }
+
+    /// It may use the room that mirrors keep for ending jobs.
+    fn can_record_a_cancel(&self) -> bool {
+        self.journal.has_room_on_disk() && !self.commits.is_backed_up()
     }
 
     /// At least all that were left before the mirrors got that entry.
@@ -230,7 +238,7 @@ impl<D: Disk> Worker<D> {
                 &self.left.unrecorded[at]
                 && !self.state.claims.left_cancels.contains_key(job)
                 && self.is_parked_for_long(*job)
-                && self.can_record()
+                && self.can_record_a_cancel()
             {
                 let Open { user, mailbox, .. } = self.left.items[item];
                 let cancel = LeftCancel { user, mailbox, request: request.clone() };
@@ -359,6 +367,28 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// A key that has since been rotated or replaced cancels nothing, since a thief may have it. But
+    /// its user may have been told that the cancel is left, so the job waits for their word.
+    fn hold_for_former_key(&mut self, user: Address, job: JobId, wish: &Wish) -> Result {
+        let key = match wish {
+            _ if self.state.grant_of(user).is_some() => return Ok(()),
+            Wish::Announce(..) | Wish::Submit(_) => return Ok(()),
+            Wish::Cancel(signed) => understood(signed)?.and_then(|it| it.key),
+            Wish::CancelId(_) => None,
+        };
+        let own = self.state.grants.values().filter(|it| it.address == user);
+        for grant in Vec::from_iter(own.cloned()) {
+            let mut target = self.original(job)?;
+            if let Some(key) = key.as_ref().filter(|_| self.scheduler.get(&target).is_none())
+                && let Some(Spent::Own(used)) = self.spent(&grant, key, None, None)?
+            {
+                target = used.job;
+            }
+            self.hold_job(target, &grant.name)?;
+        }
+        Ok(())
+    }
+
     fn try_wish(&mut self, undecided: Undecided) -> Result {
         let id = undecided.item;
         if !self.is_decided(&undecided)? && self.now.tick < self.left.items[&id].until {
@@ -395,6 +425,7 @@ impl<D: Disk> Worker<D> {
             self.record(Record::Mailbox(Note::Key(caller.user, mailbox)))?;
             self.wake_keyless();
         }
+        self.hold_for_former_key(caller.user, *job, wish)?;
         match wish {
             Wish::Announce(_, deadline_ms) if self.state.has_passed(*deadline_ms) => {
                 return Ok(!self.may_be_early_for(*deadline_ms, true));

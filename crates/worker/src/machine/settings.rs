@@ -4,32 +4,36 @@
 //! |---|---|
 //! | say what the journal does | nothing changes |
 //! | lack its `fleet`, or a task's `require_key` | they count as old. Only a reload removes those |
+//! | name a former fleet in place of its own | they count as old, and a reload needs `--force` |
 //! | have seen its latest revision | they replace it. Queued jobs that no longer fit wait for `reload --force` |
-//! | have not, as after a restore | it replaces them, but for edits of the connection |
+//! | have not, as after a restore | it replaces them, but for edits of the connection, and a new ticket. A reload needs `--force` |
 //! | have seen it only in `worker.toml`, as after a recovery | that file counts, with the journal's copies of those that it includes |
 
-use super::{Answer, Effect, Error, Mode, Result, Worker, commits::Step};
+use super::{Effect, Error, Mode, Result, Worker, commits::Step};
 use crate::{
     Applied, Config,
     config::{Restored, own_text},
     state::record::{Record, Revision, Settings},
 };
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, fleet::FactId};
 use sealrun_storage::Disk;
-use serde_json::json;
 
 const NEEDS_RESTART: &str =
     "a change of relays, ca, proxy, slots, sandbox, hide or metrics needs a restart";
 const NEEDS_RELOAD: &str =
     "To remove require_key or fleet, edit the file while the worker runs, and reload it.";
+const OLD_INCLUDED: &str = "a file that worker.toml includes may be older than the settings in force. \
+    Put back the journal's copies, from the folder `included`";
+const OLD_FOLDER: &str = "worker.toml may be older than the settings in force, as after a restore. \
+    Restart the worker, which writes those in its place";
+const OLD_FLEET: &str = "worker.toml names a former ticket, so it may be old. Put back the `fleet` \
+    line from worker.toml.applied";
 
 pub struct Standing {
     /// The runner and the links were made from these.
     started_with: Config,
     needs_restart: bool,
-    /// The revision that replaced the files.
-    restored: Option<(u64, u64)>,
-    /// What that left out.
+    /// What was left out when the journal's settings replaced the files.
     warning: Option<String>,
 }
 
@@ -43,7 +47,7 @@ pub struct SaveSettings {
 
 impl Standing {
     pub fn new(started_with: Config) -> Self {
-        Self { started_with, needs_restart: false, restored: None, warning: None }
+        Self { started_with, needs_restart: false, warning: None }
     }
 
     /// The worker is being rebuilt on an empty disk.
@@ -59,19 +63,28 @@ impl Standing {
 impl<D: Disk> Worker<D> {
     /// Why these settings should be reloaded only with `--force`.
     pub fn objection(&self, config: &Config) -> Option<String> {
-        let seen = config.applied.as_ref().and_then(|it| it.revision);
-        let saved = self.state.settings.as_deref().unwrap_or_default();
-        let is_old = self.settings.restored.is_some_and(|restored| {
-            saved != config.text
-                && (seen < Some(restored) || config.has_seen_only_own(saved, restored))
+        let saved = self.state.settings.as_deref().filter(|saved| *saved != config.text);
+        let old = saved.and_then(|saved| {
+            if config.has_seen_only_own(saved, self.state.revision.version()) {
+                Some(OLD_INCLUDED)
+            } else if !(self.state.revision.is_unnoted || self.has_seen(config, saved)) {
+                Some(OLD_FOLDER)
+            } else {
+                self.goes_back_to_a_fleet(config, saved).then_some(OLD_FLEET)
+            }
         });
-        let old = is_old.then(|| {
-            "worker.toml, or a file that it includes, may be older than the settings in force. \
-             Put back the journal's copies, from the folder `included`"
-                .to_owned()
-        });
-        let reasons = Vec::from_iter(old.into_iter().chain(self.misfit_warning(config)));
+        let old = old.map(String::from);
+        let reasons = Vec::from_iter(
+            [old, self.unfreed_keys(config), self.misfit_warning(config)].into_iter().flatten(),
+        );
         (!reasons.is_empty()).then(|| reasons.join("; and "))
+    }
+
+    /// Whether these settings would let a key run that those in force hold back.
+    pub fn drops_a_guard(&self, config: &Config) -> bool {
+        let drops =
+            |saved| config.drops_a_guard_of(saved) || self.goes_back_to_a_fleet(config, saved);
+        self.state.settings.as_deref().is_some_and(drops)
     }
 
     /// Takes new tasks and settings. Running jobs keep the definition that they started with.
@@ -81,7 +94,7 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.config.slots = self.settings.started_with.slots;
-        (self.settings.restored, self.settings.warning) = (None, None);
+        self.settings.warning = None;
         self.save_settings(false)
     }
 
@@ -111,7 +124,7 @@ impl<D: Disk> Worker<D> {
             }
             Some(saved) if self.config.has_seen_only_own(&saved, self.state.revision.version()) => {
                 match self.config.restore_included(&saved) {
-                    Ok(config) if config.drops_a_guard_of(&saved) => self.keep_guards(&saved)?,
+                    Ok(config) if self.drops_a_guard(&config) => self.keep_guards(&saved)?,
                     Ok(config) if config.text == self.config.text => {
                         self.save_settings(has_jobs)?
                     }
@@ -119,13 +132,13 @@ impl<D: Disk> Worker<D> {
                         self.restore_settings(Restored { config, dropped: Vec::new() }, has_jobs)?
                     }
                     // The edit clashes with one of those copies.
-                    Err(_) => self.restore_settings(self.config.restore(&saved)?, false)?,
+                    Err(_) => self.restore_settings(self.journals_settings(&saved)?, false)?,
                 }
             }
-            Some(saved) if !self.has_seen(&saved) => {
-                self.restore_settings(self.config.restore(&saved)?, false)?
+            Some(saved) if !self.has_seen(&self.config, &saved) => {
+                self.restore_settings(self.journals_settings(&saved)?, false)?
             }
-            Some(saved) if self.config.drops_a_guard_of(&saved) => self.keep_guards(&saved)?,
+            Some(saved) if self.drops_a_guard(&self.config) => self.keep_guards(&saved)?,
             _ => self.save_settings(has_jobs)?,
         }
         self.config.slots = self.settings.started_with.slots;
@@ -135,17 +148,14 @@ impl<D: Disk> Worker<D> {
     /// Answers a reload whose settings have been handled. That may have been before the worker served.
     pub(super) fn confirm_reload(&mut self, number: u64, force: bool) -> Result {
         let misfits = self.misfit_warning(&self.config).filter(|_| !force);
-        let answer: Answer = match (self.settings.warning.clone(), misfits) {
-            (Some(why), _) => Err(why),
-            (None, Some(why)) => Err(format!("{why}, or reload with --force")),
-            (None, None) => {
-                if self.state.revision.is_unchecked {
-                    self.save_settings(false)?;
-                }
-                Ok(json!(self.status()))
+        let misfits = misfits.map(|why| format!("{why}, or reload with --force"));
+        let Some(why) = self.settings.warning.clone().or(misfits) else {
+            if self.state.revision.is_unchecked {
+                self.save_settings(false)?;
             }
+            return self.answer_after_upload(number);
         };
-        self.after_policy(Step::Effect(Effect::Answer(number, answer)));
+        self.after_policy(Step::Effect(Effect::Answer(number, Err(why))));
         Ok(())
     }
 
@@ -182,28 +192,42 @@ impl<D: Disk> Worker<D> {
 
     /// Whether the files descend from the journal's text. They are ahead of it if a crash has undone
     /// a reload.
-    fn has_seen(&self, saved: &str) -> bool {
+    fn has_seen(&self, config: &Config, saved: &str) -> bool {
         let is_current = !self.journal.was_behind();
         if self.state.revision.is_unnoted && is_current {
             return true;
         }
-        let Some(Applied { revision, text, .. }) = &self.config.applied else { return false };
+        let Some(Applied { revision, text, .. }) = &config.applied else { return false };
         let latest = self.state.revision.version();
         match *revision {
             Some(seen) => seen > latest || seen == latest && text == saved,
             None if latest > (0, 0) => false,
             // 0.3.0 noted a reload only once it was committed, so its note may lag this disk's log.
             None => {
-                let is_edited = text != own_text(&self.config.text);
+                let is_edited = text != own_text(&config.text);
                 text == saved || is_current && (is_edited || text == own_text(saved))
             }
         }
     }
 
+    fn goes_back_to_a_fleet(&self, config: &Config, saved: &str) -> bool {
+        config.fleet.as_ref().is_some_and(|it| self.former_tickets(saved).contains(&it.party))
+            && Config::parse(saved).is_ok_and(|it| it.fleet.is_some())
+    }
+
+    fn former_tickets(&self, saved: &str) -> Vec<FactId> {
+        let present = Config::parse(saved).ok().and_then(|it| it.fleet);
+        self.state.fleet.former_tickets(self.identity.address(), present.as_ref())
+    }
+
+    fn journals_settings(&self, saved: &str) -> Result<Restored> {
+        Ok(self.config.restore(saved, &self.former_tickets(saved))?)
+    }
+
     /// One old file that is put back looks like an edit, and this edit could let a key run twice.
     fn keep_guards(&mut self, saved: &str) -> Result {
         tracing::warn!("{NEEDS_RELOAD}");
-        self.restore_settings(self.config.restore(saved)?, false)?;
+        self.restore_settings(self.journals_settings(saved)?, false)?;
         self.settings.warning.iter_mut().for_each(|it| *it = format!("{it} {NEEDS_RELOAD}"));
         Ok(())
     }
@@ -237,7 +261,6 @@ impl<D: Disk> Worker<D> {
         if self.state.settings != text || is_unnoted || number == 0 {
             self.record_settings(is_unchecked || self.state.revision.is_unchecked)?;
         }
-        self.settings.restored = Some(self.state.revision.version());
         self.effects.push_back(self.save_effect(text, stale.is_empty()));
         Ok(())
     }
@@ -269,6 +292,7 @@ impl<D: Disk> Worker<D> {
         let all = self.state.settings.as_deref().unwrap_or_default();
         let text = if files_match { all } else { own_text(all) }.into();
         let worker = Some(self.identity.address());
-        Applied { revision: Some(self.state.revision.version()), text, worker }
+        let former_tickets = self.former_tickets(all).into();
+        Applied { revision: Some(self.state.revision.version()), text, worker, former_tickets }
     }
 }

@@ -2,11 +2,14 @@
 //!
 //! A job is suspended while the grant that vouches for it is marked as replaced. That is the grant
 //! which it was sent under, until the person's new identity releases it and so vouches for it.
+//!
+//! A job is also suspended while it is *held*, since a former key of its user has left a cancel for it.
+//! No repeat ends that.
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
-use crate::state::record::{Grant, Record};
+use crate::state::record::{Grant, Reading, Record};
 use sealrun_protocol::{
-    GrantId, JobId, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
+    GrantId, JobId, fleet::Kind, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
 };
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
@@ -16,7 +19,10 @@ const UNRELEASED: &str = "it came from a replaced identity, and was not released
 impl<D: Disk> Worker<D> {
     /// Ends the name's grant, and suspends its queued jobs, those of its earlier keys too.
     pub(super) fn replace_identity(&mut self, name: &str) -> Result {
-        let replaced = Some(self.state.clock.reading(0));
+        let now = self.state.clock.reading(0);
+        let ago_ms =
+            self.ended_in_fleet_ms(name).map_or(0, |it| self.now.wall_ms.saturating_sub(it));
+        let replaced = Some(Reading { time_ms: now.time_ms.saturating_sub(ago_ms), ..now });
         let jobs = self.jobs_of(name).filter_map(|job| self.state.voucher(&job));
         let earlier = jobs.filter(|grant| !grant.live && grant.replaced.is_none());
         for id in BTreeSet::from_iter(earlier.map(|grant| grant.id)) {
@@ -28,6 +34,18 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn is_suspended(&self, job: JobId) -> bool {
         self.state.voucher(&job).is_some_and(|grant| grant.replaced.is_some())
+            || self.state.held.contains(&job)
+    }
+
+    /// Spares a job that the name's present key has sent or released, since a mirror that was away may
+    /// bring a cancel again.
+    pub(super) fn hold_job(&mut self, job: JobId, name: &str) -> Result {
+        let is_older = self.state.voucher(&job).is_some_and(|it| !it.live && it.name == name);
+        if is_older && self.scheduler.get(&job).is_some() && !self.state.held.contains(&job) {
+            self.record(Record::Held(job, true))?;
+            self.narrow();
+        }
+        Ok(())
     }
 
     /// Takes a suspended job out of the queue, with any start that it has not been launched under.
@@ -46,11 +64,15 @@ impl<D: Disk> Worker<D> {
         caller: Caller,
         job: JobId,
         id: GrantId,
-        permits: &[Permit],
+        permits: Option<&[Permit]>,
     ) -> Result {
         let is_theirs = self.state.job_of(caller.user, &job).is_some();
         let denial = match self.state.grant_of(caller.user).filter(|grant| grant.id == id) {
-            Some(_) if is_theirs => self.release(job, id, permits)?,
+            // Only `release` sends permits.
+            Some(_) if is_theirs => match permits {
+                Some(permits) => self.release(job, id, permits)?,
+                None => self.release_by_repeat(job, id, &[])?,
+            },
             Some(_) => Some("only the job's own user can release it"),
             None => Some("this identity has no such grant on the worker"),
         };
@@ -59,13 +81,28 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Has a live grant of the job's user vouch for it. Returns why that cannot be done.
-    pub(super) fn release(
+    /// As [`Self::release`], for a user who may have repeated a whole sheet.
+    pub(super) fn release_by_repeat(
         &mut self,
         job: JobId,
         by: GrantId,
         permits: &[Permit],
     ) -> Result<Option<&'static str>> {
+        match self.state.held.contains(&job) {
+            true => Ok(Some("a cancel was left for it, so only `sealrun release` lets it start")),
+            false => self.release(job, by, permits),
+        }
+    }
+
+    /// Has a live grant of the job's user vouch for it. Returns why that cannot be done.
+    fn release(
+        &mut self,
+        job: JobId,
+        by: GrantId,
+        permits: &[Permit],
+    ) -> Result<Option<&'static str>> {
+        self.review_queue()?;
+        self.cancel_unreleased()?;
         self.renew_permits(job, self.state.grants[&by].address, permits)?;
         let Some(active) = self.scheduler.get(&job).filter(|_| self.is_suspended(job)) else {
             return Ok(None);
@@ -74,6 +111,9 @@ impl<D: Disk> Worker<D> {
             return Ok(Some("this user may no longer run its task, so it stays suspended"));
         }
         self.record(Record::Released(job, by))?;
+        if self.state.held.contains(&job) {
+            self.record(Record::Held(job, false))?;
+        }
         if let Stage::Suspended = self.scheduler[&job].stage() {
             self.set_stage(job, Stage::Queued);
             self.announce(job);
@@ -89,9 +129,19 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn cancel_unreleased(&mut self) -> Result {
-        let state = &self.state;
+        if self.suspended_under.is_empty() {
+            return Ok(());
+        }
+        let (state, mirrors_ms) = (&self.state, self.mirrors_clock());
+        // The time for which the worker was off counts, if its mirrors' clocks have seen it pass too.
+        let has_passed = |at: Reading| {
+            let end_ms = at.time_ms + RETENTION_MS;
+            state.clock.has_aged(&at, RETENTION_MS)
+                || state.has_passed(end_ms)
+                    && mirrors_ms >= Some(end_ms.saturating_sub(at.offset_ms))
+        };
         let is_over = |id: &GrantId| {
-            state.grants[id].replaced.is_some_and(|at| state.clock.has_aged(&at, RETENTION_MS))
+            state.grants.get(id).is_none_or(|it| it.replaced.is_some_and(has_passed))
         };
         for id in Vec::from_iter(self.suspended_under.extract_if(.., is_over)) {
             let jobs = self.scheduler.jobs().map(|(job, _)| job);
@@ -105,6 +155,14 @@ impl<D: Disk> Worker<D> {
     /// Whether it is suspended, and has not started.
     pub(super) fn is_set_aside(&self, job: &JobId) -> bool {
         self.scheduler.get(job).is_some_and(|it| matches!(it.stage(), Stage::Suspended))
+    }
+
+    /// When the roster ended the identity that has this name, which may be long before the worker read it.
+    fn ended_in_fleet_ms(&self, name: &str) -> Option<u64> {
+        let address = self.state.grant_named(name)?.address;
+        let own =
+            self.roster()?.parties(Kind::Person).filter(|it| it.1.addresses().contains(&address));
+        own.map(|(_, it)| it.ended_ms.unwrap_or(u64::MAX)).max()
     }
 
     fn jobs_of(&self, name: &str) -> impl Iterator<Item = JobId> {

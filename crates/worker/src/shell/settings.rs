@@ -25,6 +25,9 @@ const READ_WAIT: Duration = Duration::from_secs(10);
 const OLD_SETTINGS: &str = "worker.toml.old";
 /// The journal's copies of included files, numbered in the order of `include`.
 const INCLUDED: &str = "included";
+/// The file may be an old one, which no other command is to apply in passing.
+const NEEDS_OWN_RELOAD: &str =
+    "worker.toml removes `fleet` or a `require_key`. If that is meant, run `sealrun worker reload`";
 
 /// A command that needs the settings to be read, and who waits for its answer.
 pub(super) type Reading = (Command, oneshot::Sender<Answer>);
@@ -87,6 +90,11 @@ impl Shell {
     ) -> Result<()> {
         let objection = config.as_ref().ok().and_then(|config| self.worker.objection(config));
         let answer = match (&command, config, objection) {
+            (Command::Misfits | Command::Reread, Ok(config), None)
+                if self.worker.drops_a_guard(&config) =>
+            {
+                Err(NEEDS_OWN_RELOAD.into())
+            }
             (Command::Misfits, _, objection) => Ok(Value::from(objection)),
             (_, Err(error), _) => Err(format!("nothing was reloaded: {error:#}")),
             (Command::Reload { force: false } | Command::Reread, _, Some(why)) => {

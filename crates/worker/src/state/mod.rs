@@ -44,6 +44,8 @@ pub struct State {
     pub obeyed: BTreeMap<u64, u64>,
     /// The unfinished jobs that are cancelled, and why.
     pub cancels: BTreeMap<JobId, String>,
+    /// See [`Record::Held`].
+    pub held: BTreeSet<JobId>,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -112,6 +114,7 @@ pub enum Subject {
     Grant(GrantId),
     Invite(Hash),
     Release(JobId),
+    Hold(JobId),
     Permits(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
@@ -144,12 +147,15 @@ impl State {
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
             Record::Clock(reading) => self.clock.apply(*reading),
             Record::Settings(record::Settings { text, revision }) => {
+                self.fleet.note_settings(text, self.clock.time_ms());
                 (self.settings, self.revision) = (Some(text.clone()), *revision);
             }
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Permits(job, permits) => drop(self.permits.insert(*job, permits.clone())),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
+            Record::Held(job, true) => drop(self.held.insert(*job)),
+            Record::Held(job, false) => self.end_hold(*job),
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::Skip(skip) => self.skip = *skip,
@@ -263,6 +269,7 @@ impl State {
             }
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
+            Subject::Hold(job) => self.held.contains(&job).then_some(Record::Held(job, true)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::Skip => Some(Record::Skip(self.skip)),
@@ -394,6 +401,13 @@ impl State {
         if self.cancels.remove(&job).is_some() {
             self.homes.remove(&Subject::Cancel(job));
         }
+        self.end_hold(job);
+    }
+
+    fn end_hold(&mut self, job: JobId) {
+        if self.held.remove(&job) {
+            self.homes.remove(&Subject::Hold(job));
+        }
     }
 
     fn apply_claim(&mut self, id: JobId, claim: Claim) {
@@ -476,6 +490,7 @@ impl Subject {
             Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
+            Record::Held(job, true) => Some(Self::Hold(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(_) => Some(Self::Skip),

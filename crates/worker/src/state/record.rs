@@ -86,6 +86,9 @@ pub enum Record {
     /// This grant vouches for a job that was suspended.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] GrantId),
+    /// Whether a job waits for `release`, since a former key of its user has left a cancel for it.
+    #[n(80)]
+    Held(#[n(0)] JobId, #[n(1)] bool),
     /// Why a job that could not be ended at once was cancelled.
     #[n(35)]
     Cancelled(#[n(0)] JobId, #[n(1)] String),

@@ -126,7 +126,8 @@ fn a_job_that_an_edit_at_a_restart_would_fail_waits_for_its_task() {
     bench.restart();
     assert!(bench.worker.status().waiting_for.unwrap().contains("--force"));
     assert!(has_task(&mut bench, "renamed") && bench.runs(job) == 0);
-    assert_eq!(bench.worker.objection(&Config::parse(SETTINGS).unwrap()), None);
+    let undone = Config { applied: bench.applied.clone(), ..Config::parse(SETTINGS).unwrap() };
+    assert_eq!(bench.worker.objection(&undone), None);
     reload(&mut bench, SETTINGS);
     assert_eq!(bench.runs(job), 1);
 }
@@ -235,4 +236,17 @@ fn an_old_copy_with_more_reloads_does_not_undo_a_later_copys() {
     bench.add_tasks(NEWER);
     restore(&mut bench, old);
     assert!(has_task(&mut bench, "newer"));
+}
+
+#[test]
+fn files_that_are_restored_under_a_running_worker_need_a_forced_reload() {
+    let mut bench = Bench::new();
+    let (_, settings, applied) = back_up(&bench);
+    bench.add_tasks(NEWER);
+    bench.settings = settings + "# An edit.\n";
+    assert_eq!(bench.worker.objection(&bench.config()), None);
+    for applied in [applied, None] {
+        bench.applied = applied;
+        assert!(bench.worker.objection(&bench.config()).unwrap().contains("may be older"));
+    }
 }

@@ -99,6 +99,7 @@ fn a_release_lasts_and_the_rest_are_cancelled_after_seven_days_of_running() {
     pause(&mut bench);
     release(&mut bench, NEW, a);
     bench.now.wall_ms += 365 * DAY.as_millis() as u64;
+    bench.mirror_ahead_ms = -365 * DAY.as_millis() as i64;
     bench.pass(6 * DAY);
     bench.restart();
     assert_eq!(bench.worker.status().suspended, 1);
@@ -108,6 +109,15 @@ fn a_release_lasts_and_the_rest_are_cancelled_after_seven_days_of_running() {
     bench.restart();
     resume(&mut bench);
     assert_eq!(bench.spawned, [a]);
+}
+
+#[test]
+fn days_for_which_the_worker_was_off_count_if_its_mirror_has_seen_them_pass() {
+    let (mut bench, [a, _]) = suspended();
+    bench.now.wall_ms += 8 * DAY.as_millis() as u64;
+    bench.restart();
+    send(&mut bench, NEW, "A", |_| ());
+    assert!(is_cancelled(&mut bench, NEW, a));
 }
 
 #[test]

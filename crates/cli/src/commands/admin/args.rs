@@ -33,6 +33,9 @@ Example:
         /// From `sealrun fleet enrol`, or - for standard input. A worker already in DIR joins as it is
         #[arg(long, value_name = "TICKET", conflicts_with_all = ["relays", "owner"])]
         fleet: Option<String>,
+        /// Move it out of another fleet, although that fleet's keys can then run again and its queue ends
+        #[arg(long, requires = "fleet")]
+        leave_fleet: bool,
     },
     /// Run it in the foreground. SIGTERM stops it, and running jobs carry on; SIGHUP reloads worker.toml
     Run(Folder),
@@ -103,7 +106,7 @@ Example:
     Reload {
         #[command(flatten)]
         at: Folder,
-        /// Reload even if queued jobs would no longer fit their tasks, and so fail
+        /// Reload even if queued jobs would no longer fit their tasks, or the file may be an old one
         #[arg(long)]
         force: bool,
     },

@@ -23,14 +23,31 @@ use args::{Folder, Mirrors};
 
 pub use args::Command;
 
+/// A reload that is in force, but only on this worker.
+#[derive(Debug)]
+pub struct OwesKeys;
+
+impl std::error::Error for OwesKeys {}
+
+impl std::fmt::Display for OwesKeys {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "worker.toml is in force here, but the fleet's coordinator has yet to take this worker's \
+             spent keys. Any that a task spent before it had require_key can still run on other \
+             workers. Keep the worker running, and run this again once the coordinator answers",
+        )
+    }
+}
+
 pub async fn run(command: Command, format: Format) -> Result<()> {
     let order = async |at: Folder, command, done: &str| {
         format.confirm(&ask(&at.dir, command).await?, text::line(done))
     };
     match command {
-        Command::Init { at, relays, fleet: Some(ticket), .. } => {
-            identity::print(super::fleet::enrol(&at.dir, ticket, relays).await?, format)
-        }
+        Command::Init { at, relays, fleet: Some(ticket), leave_fleet, .. } => identity::print(
+            super::fleet::enrol(&at.dir, ticket, relays, leave_fleet).await?,
+            format,
+        ),
         Command::Init { at, relays, owner, .. } => {
             let owner = owner.expect("required without --fleet");
             identity::print(init(&at.dir, relays, owner)?, format)
@@ -104,7 +121,9 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             format.print(&tasks, || workers::describe_tasks(&tasks))
         }
         Command::Reload { at, force } => {
-            format.confirm(&reload(&at.dir, Admin::Reload { force }).await?, "reloaded worker.toml")
+            let status = reload(&at.dir, Admin::Reload { force }).await?;
+            ensure!(status["owes_keys"] != true, OwesKeys);
+            format.confirm(&status, "reloaded worker.toml")
         }
         Command::Drain(at) => {
             order(at, Admin::Drain, "draining; `sealrun worker status` shows what is left").await

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Claim, Holder, MAX_KEYS, Question};
 use sealrun_protocol::{
     Address,
-    fleet::{Edit, Kind},
+    fleet::{Edit, Fact, Kind},
     job_key::BadKey,
     limits::MAX_NAME_BYTES,
 };
@@ -21,9 +21,11 @@ impl Admin<'_> {
         self.fleet.repair().await?;
         let (before, mut held) = (self.holders(keys).await?, BTreeMap::<_, Vec<_>>::new());
         for (key, holders) in keys.iter().zip(&before) {
-            let holders = Vec::from_iter(holders.iter().filter(|holder| !holder.is_freed));
-            ensure!(!holders.is_empty(), "no worker has the key {key:?}, so nothing was freed");
-            holders.iter().for_each(|it| held.entry(it.worker).or_default().push(it.name));
+            if holders.is_empty() {
+                bail!("{}, so nothing was freed", self.explain_absence(key).await);
+            }
+            let holders = holders.iter().filter(|holder| !holder.is_freed);
+            holders.for_each(|it| held.entry(it.worker).or_default().push(it.name));
         }
         let mut present = self.all_workers();
         present.retain(|(_, address)| held.contains_key(address));
@@ -45,8 +47,9 @@ impl Admin<'_> {
         // A key may have been spent since the first look.
         let after = self.holders(keys).await;
         let after = after.context("the keys are freed, and any of them may have run")?;
-        let is_meant =
-            |it: &&Holder| held.get(&it.worker).is_some_and(|all| all.contains(&it.name));
+        let is_meant = |it: &&Holder| {
+            it.is_freed || held.get(&it.worker).is_some_and(|all| all.contains(&it.name))
+        };
         let mut rows = Vec::new();
         for (key, holders) in keys.iter().zip(&after) {
             rows.extend(holders.iter().filter(is_meant).map(|it| self.report_freed(key, it)));
@@ -80,6 +83,25 @@ impl Admin<'_> {
             )));
         }
         Some(names)
+    }
+
+    /// Why the coordinator has no claim to a key.
+    async fn explain_absence(&self, key: &str) -> String {
+        let Some(status) = self.coordinators_status().await else { return self.silence() };
+        let roster = self.fleet.roster();
+        // A worker that joined as a new one has spent no key unheard, unless it was given up.
+        let is_waived = |id| roster.facts().any(|(_, it)| *it == Fact::Waived(status.round, id));
+        let lacking = roster.parties(Kind::Worker).filter(|&(id, it)| {
+            it.address().is_some_and(|address| !status.uploaded.contains(&address))
+                && (it.is_new.is_none() || is_waived(id))
+        });
+        let names = Vec::from_iter(lacking.map(|(_, it)| &*it.name)).join(", ");
+        let why = match status.delay {
+            Some(delay) => delay.to_string(),
+            None if names.is_empty() => return format!("no worker has the key {key:?}"),
+            None => format!("lacks the spent keys of {names}"),
+        };
+        format!("the coordinator {}. It cannot tell whether {key:?} has run", text::line(&why))
     }
 
     async fn holders(&self, keys: &[String]) -> Result<Vec<Vec<Holder>>> {

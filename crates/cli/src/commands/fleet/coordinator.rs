@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Delay, Question, Status};
-use sealrun_protocol::fleet::{Fact, Kind, Origin};
+use sealrun_protocol::fleet::{Edit, Fact, Kind, Origin};
 use serde_json::json;
 
 use super::{Admin, UNCONFIRMED, args};
@@ -134,7 +134,8 @@ impl Admin<'_> {
             reports[0].is_some(),
             "{worker} does not answer, so nothing was changed. Start it first"
         );
-        let present = self.fleet.roster().coordinator();
+        let (present, checked) =
+            (self.fleet.roster().coordinator(), self.fleet.roster().appointment());
         if !recover && present.is_some_and(|host| host.address() != Some(address)) {
             match self.coordinators_status().await.map(|status| status.delay) {
                 None => bail!(
@@ -151,7 +152,16 @@ impl Admin<'_> {
                 Some(_) => {}
             }
         }
-        self.edit(|edit| edit.appoint_coordinator(worker, recover)).await?;
+        // A host that was appointed since may have yet to fetch the keys, and could hand none over.
+        let appoint = |edit: &mut Edit| match recover || edit.roster().appointment() == checked {
+            true => edit.appoint_coordinator(worker, recover).map(|()| true),
+            false => Ok(false),
+        };
+        ensure!(
+            self.edit(appoint).await?,
+            "nothing was changed, since another move of the coordinator came first. See `sealrun \
+             fleet coordinator`"
+        );
         if !self.fleet.roster().awaited_admins().is_empty() {
             self.fleet.repair().await?;
         }

@@ -69,8 +69,10 @@ impl Replica {
         if self.is_before_upgrade() {
             return upgrade::open_keys(self.roster());
         }
-        let (state, wants_all) =
-            (self.history.expected(0), self.is_orderer() || self.errand.wants_uses);
+        let (state, wants_all) = (
+            self.history.expected(self.history.last_left_ms()),
+            self.is_orderer() || self.errand.wants_uses,
+        );
         let unused = self.unused_tickets(&state).into_iter();
         let mut wanted =
             Vec::from_iter(unused.filter(|it| wants_all || state.is_first_ticket(it.0)));
@@ -164,7 +166,7 @@ impl Replica {
     }
 
     fn read_uses(&mut self, answers: &[Registers]) {
-        let state = self.history.expected(0);
+        let state = self.history.expected(self.history.last_left_ms());
         let tickets = self
             .unused_tickets(&state)
             .into_iter()

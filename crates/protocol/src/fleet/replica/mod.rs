@@ -7,8 +7,8 @@ mod mirrors;
 mod steps;
 
 use super::{
-    Admin, Change, Edit, Entry, Fact, FactId, Head, Kind, Mark, Membership, Offer, Page, Party,
-    Refusal, Roster, Saved, Succession, admin,
+    Admin, Change, Edit, Entry, Fact, FactId, Head, Kind, Loss, Mark, Membership, Offer, Page,
+    Party, Refusal, Roster, Saved, Succession, admin,
     board::Board,
     bulletin::reader_key,
     entry::{Delta, fitting},
@@ -43,6 +43,10 @@ pub struct Replica {
     heard: Option<Now>,
     /// How far the coordinator's clock was ahead then.
     ahead_ms: u64,
+    own_loss: Option<Loss>,
+    /// By the coordinator's last answer.
+    heard_loss: Option<Loss>,
+    later_host: Option<Address>,
     /// Some read has had a majority of mirrors that could vouch for their disks.
     was_sure: bool,
     commands: VecDeque<LinkCommand>,
@@ -108,6 +112,9 @@ impl Replica {
             errand,
             heard,
             ahead_ms,
+            own_loss: None,
+            heard_loss: None,
+            later_host: None,
             was_sure,
             commands,
             rng,
@@ -260,6 +267,30 @@ impl Replica {
         self.heard
     }
 
+    /// For a worker. Its answers name the loss, so that an administrator makes up for it.
+    pub fn set_own_loss(&mut self, loss: Option<Loss>) {
+        self.own_loss = loss;
+    }
+
+    /// The names of those who may know of entries that the coordinator lacks.
+    pub fn awaited_admins(&self) -> Vec<String> {
+        match self.open_loss() {
+            Some(_) => self.roster().admin_names(),
+            None => self.roster().awaited_admins(),
+        }
+    }
+
+    /// For a worker that may no longer read the log: the host of an appointment that it lacks, by an
+    /// administrator's bulletin.
+    pub fn later_host(&self) -> Option<Address> {
+        self.later_host.filter(|_| self.roster().is_left_out())
+    }
+
+    fn open_loss(&self) -> Option<Loss> {
+        let loss = if self.is_orderer() { self.own_loss } else { self.heard_loss };
+        loss.filter(|&it| !self.roster().has_census_for(it))
+    }
+
     /// Whether every mirror that answered the last read holds one bulletin, with all that is known.
     pub fn is_stored(&self) -> bool {
         let mut summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
@@ -314,6 +345,12 @@ impl Replica {
 
     /// The edit for which the coordinator waits from this administrator, if any. Publish it first.
     pub fn owed_edit(&mut self, now: Now) -> Option<Edit> {
+        if let Some(loss) = self.open_loss().filter(|_| self.errand.is_heard)
+            && let Some(mut edit) = self.edit(now)
+            && edit.make_up_for(loss)
+        {
+            return Some(edit);
+        }
         let roster = self.roster();
         let is_due = roster.unconfirmed_host().is_some() || roster.awaited().next().is_some();
         let census = self.history.state().rank.census();
@@ -354,7 +391,7 @@ impl Replica {
             (Some(Refusal::Repeated), _) => Outcome::Ordered,
             (_, Some(refusal)) => Outcome::Refused(refusal),
             _ if self.history.is_left(own) => Outcome::Left,
-            (refusal, _) => Outcome::Refused(refusal.unwrap_or(Refusal::Stale)),
+            _ => Outcome::Refused(state.judge(own, 0).err().unwrap_or(Refusal::Stale)),
         }
     }
 
@@ -379,7 +416,8 @@ impl Replica {
         let is_member = own.map(|(_, party)| party.may_read(now.wall_ms)).max();
         let entries = || fitting(log.after(offer.after.length).map(|it| it.1.clone()), PAGE_BYTES);
         let entries = (is_known && is_member == Some(true)).then(entries);
-        Page { head: log.head(), entries, refusal, is_member, time_ms: now.wall_ms }
+        let loss = self.own_loss;
+        Page { head: log.head(), entries, refusal, is_member, time_ms: now.wall_ms, loss }
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {

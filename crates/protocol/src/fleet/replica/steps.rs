@@ -3,6 +3,7 @@
 use super::{Errand, Post, Replica};
 use crate::fleet::{
     Change, Kind, Put, Refusal,
+    appointment::Rank,
     peer::{Heard, Patience, Peer},
 };
 use crate::{Address, Now, backoff};
@@ -83,11 +84,10 @@ impl Replica {
     /// Entries prove themselves, so any worker will do for them. The coordinator comes last.
     fn next_to_ask(&self) -> Option<Address> {
         let (state, is_found) = (self.history.state(), self.history.is_found());
-        let summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
-        let later = summaries
-            .filter(|it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
-        let hints =
-            later.filter_map(|it| it.host).chain(self.membership().host.filter(|_| !is_found));
+        let hints = self
+            .later_hosts()
+            .map(|(_, host)| host)
+            .chain(self.membership().host.filter(|_| !is_found));
         let is_newcomer = |id| {
             state
                 .roster
@@ -98,6 +98,15 @@ impl Replica {
         let is_new =
             |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
         hints.chain(newcomers).chain(state.host).find(is_new)
+    }
+
+    /// Those of the appointments that the bulletins tell of, and the log lacks.
+    fn later_hosts(&self) -> impl Iterator<Item = (Rank, Address)> {
+        let (state, is_found) = (self.history.state(), self.history.is_found());
+        let summaries = self.bulletins().filter_map(|(_, contents)| contents.summary);
+        let later = summaries
+            .filter(move |it| !is_found || (it.rank, true) > (state.rank, state.host.is_some()));
+        later.filter_map(|it| Some((it.rank, it.host?)))
     }
 
     fn ask_worker(&mut self, address: Address, now: Now) {
@@ -119,20 +128,28 @@ impl Replica {
     }
 
     pub(super) fn handle_heard(&mut self, peer: Address, heard: Heard, now: Now) {
-        let Heard { began, is_level, is_member, answered, refusal, time_ms } = heard;
+        let Heard { began, is_level, is_member, answered, refusal, time_ms, loss } = heard;
         let (own, host) = (self.errand.own.as_ref(), self.history.state().host);
         self.refuse(refusal.filter(|(change, _)| Some(change) == own).map(|(_, why)| why));
         self.order_pending(now);
         let has_joined = self.own_entry().is_some_and(|entry| entry.address().is_some());
+        let entry = self.roster().party(self.membership().party);
+        let was_member = entry.is_some_and(|it| it.kind == Kind::Worker && it.address().is_some());
+        let is_latest = || self.later_hosts().max().is_some_and(|(_, host)| host == peer);
+        if is_member == Some(false) && was_member && is_latest() {
+            self.later_host = Some(peer);
+            return self.history.leave_out();
+        }
         match is_member.filter(|_| host == Some(peer) && self.history.is_found()) {
             Some(false) if has_joined => self.history.leave_out(),
             Some(true) if is_level => {
-                self.errand.is_heard = true;
+                (self.errand.is_heard, self.heard_loss) = (true, loss);
                 // Until then it may lack what its forerunner ordered for them.
-                if self.roster().awaited_admins().is_empty() {
+                if self.awaited_admins().is_empty() {
                     self.heard = Some(began);
                 }
                 self.ahead_ms = time_ms.saturating_sub(now.wall_ms);
+                self.history.level_ms = time_ms;
                 self.history.give_up(&answered);
                 self.settle();
             }

@@ -6,9 +6,11 @@ use crate::{
     machine::{Result, Worker, commits::Step, sessions::Caller},
     state::record::Record,
 };
+use sealrun_journal::Gap;
 use sealrun_protocol::{
     Address,
     coordinator::{Answer, Call, Delay, Question},
+    fleet::Loss,
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
@@ -34,6 +36,12 @@ impl<D: Disk> Worker<D> {
     /// What the journal has lost may be the very record that made this worker a coordinator's host.
     pub(in crate::machine) fn doubt_books(&mut self) -> Result {
         let fleets = BTreeSet::from_iter(self.state.books.keys().copied().chain(self.own_fleet()));
+        for &fleet in &fleets {
+            if self.open_gap() >= Some(Gap::Own) {
+                let loss = coordinator::Record::Loss(Some(self.rng.u64() as Loss));
+                self.record(Record::Coordinator(fleet, loss))?;
+            }
+        }
         let gap = |fleet| Record::Coordinator(fleet, coordinator::Record::Gap(true));
         fleets.into_iter().try_for_each(|fleet| self.record(gap(fleet)))
     }
@@ -46,9 +54,13 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_coordinator(&mut self) -> Result {
-        let now = self.now.tick;
+        let (now, fleet) = (self.now.tick, self.claims().fleet);
+        if self.state.books[&fleet].loss.is_some_and(|loss| self.fleet.has_made_up_for(loss)) {
+            self.record_for_coordinator(vec![coordinator::Record::Loss(None)])?;
+        }
         // An old roster may not name this worker, and the news of a gap would then be dropped.
         while !self.is_roster_stale()
+            && (!self.state.books[&fleet].has_gap || self.fleet.is_current())
             && let Some((coordinator, context)) = self.coordinator()
             && let records = coordinator.poll_records(context, now)
             && !records.is_empty()
@@ -81,7 +93,7 @@ impl<D: Disk> Worker<D> {
         let (has_room, is_proven) = (self.can_record(), self.journal.awaited_proof().is_none());
         let Claims { fleet, view, coordinator, .. } = self.claims.as_deref_mut()?;
         let (book, view) = (&self.state.books[fleet], view.as_ref()?);
-        Some((coordinator, Context { book, view, has_room, is_proven }))
+        Some((coordinator, Context { book, view, has_room, is_proven, time_ms: self.now.wall_ms }))
     }
 
     fn record_for_coordinator(&mut self, records: Vec<coordinator::Record>) -> Result {

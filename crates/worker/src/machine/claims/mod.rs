@@ -2,6 +2,7 @@
 //!
 //! In a fleet, a reagent's job is accepted only once its key is held, and starts only once it is spent.
 
+mod commands;
 mod hosting;
 mod parked;
 mod requests;
@@ -10,13 +11,15 @@ pub use requests::Ruling;
 
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
 use crate::{
+    Config,
     claimant::{Claimant, Draft, Event, Ledger, Usage, Wait},
     coordinator::{Coordinator, View},
-    state::{claims, ledger::KeyHome, record::Record},
+    state::{Phase, claims, ledger::KeyHome, record::Record},
 };
+use sealrun_journal::Gap;
 use sealrun_protocol::{
     Address, JobId,
-    coordinator::{self, Answer, Family},
+    coordinator::{self, Answer, Family, UNREAD_APPOINTMENT},
     fleet::Kind,
     job::{KeyScope, State},
     route::LinkEvent,
@@ -37,6 +40,7 @@ pub struct Claims {
     claimant: Claimant,
     coordinator: Coordinator,
     parked: parked::Parked,
+    commands: Vec<commands::Open>,
     /// Outcomes that send a reagent elsewhere, and so wait until its key is free.
     withheld: BTreeSet<(Family, JobId)>,
     withheld_jobs: BTreeSet<JobId>,
@@ -83,7 +87,8 @@ impl Claims {
     }
 
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
-        let own = [self.claimant.poll_timeout(), self.coordinator.poll_timeout()];
+        let command = self.commands.first().map(commands::Open::gives_up_at);
+        let own = [self.claimant.poll_timeout(), self.coordinator.poll_timeout(), command];
         own.into_iter().flatten().chain(self.parked.poll_timeout()).min().map(|at| at.max(now))
     }
 
@@ -98,9 +103,11 @@ impl<D: Disk> Worker<D> {
     pub(super) fn join_claims(&mut self) -> Result {
         let fleet = self.own_fleet();
         if self.claims.as_ref().map(|claims| claims.fleet) != fleet {
-            let new = fleet.map(|fleet| self.new_claims(fleet));
-            let old = mem::replace(&mut self.claims, new.map(Box::new));
-            old.into_iter().flat_map(|it| it.withheld_jobs).for_each(|it| self.publish_outcome(it));
+            let new = fleet.map(|fleet| self.new_claims(fleet)).transpose()?;
+            if let Some(old) = mem::replace(&mut self.claims, new.map(Box::new)) {
+                old.withheld_jobs.into_iter().for_each(|it| self.publish_outcome(it));
+                self.effects.extend(old.commands.into_iter().map(commands::Open::overtaken));
+            }
             self.follow_roster();
         }
         // Keys may now be spent that the last upload did not cover, even if these settings come back.
@@ -113,7 +120,9 @@ impl<D: Disk> Worker<D> {
         let Some(claims) = &mut self.claims else { return };
         claims.view =
             self.state.fleet.roster(claims.fleet).and_then(|it| View::of(claims.fleet, it));
-        claims.claimant.follow(claims.view.as_ref());
+        let appointed = claims.view.as_ref().and_then(|it| Some((it.appointment, it.address?)));
+        let unread = self.fleet.later_host().map(|host| (UNREAD_APPOINTMENT, host));
+        claims.claimant.follow(unread.or(appointed));
         if is_left_out {
             mem::take(&mut claims.withheld_jobs)
                 .into_iter()
@@ -140,6 +149,7 @@ impl<D: Disk> Worker<D> {
         while let Some(event) = self.claims().claimant.poll_event() {
             self.obey_claimant(event)?;
         }
+        self.answer_commands();
         self.draft_batch()?;
         self.tell_the_parked();
         let now = self.now.tick;
@@ -189,6 +199,18 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn is_withheld(&self, job: &JobId) -> bool {
         self.claims.as_ref().is_some_and(|claims| claims.withheld_jobs.contains(job))
+    }
+
+    /// Why the worker should not take these settings yet, if they leave its fleet.
+    pub(super) fn unfreed_keys(&self, config: &Config) -> Option<String> {
+        let next = config.fleet.as_ref().map(|it| it.fleet);
+        let count = self.claims.as_ref().filter(|it| Some(it.fleet) != next)?.withheld_jobs.len();
+        (count > 0).then(|| {
+            format!(
+                "jobs have ended unstarted ({count} of them), and their users would be told to go \
+                 elsewhere while their keys stay claimed. Let the fleet's coordinator answer first"
+            )
+        })
     }
 
     /// Why an accepted job must not start: another worker may have used its key.
@@ -246,7 +268,7 @@ impl<D: Disk> Worker<D> {
         self.claims.as_mut().expect("the worker is in a fleet")
     }
 
-    fn new_claims(&mut self, fleet: Address) -> Claims {
+    fn new_claims(&mut self, fleet: Address) -> Result<Claims> {
         self.state.books.entry(fleet).or_default();
         let saved = &self.state.claims;
         let doubts = saved.doubts.keys().filter(|&&it| !saved.is_left_in_doubt(it, Some(fleet)));
@@ -257,13 +279,22 @@ impl<D: Disk> Worker<D> {
             claimant: Claimant::new(self.identity.clone(), doubts.clone(), self.rng.fork()),
             coordinator: Coordinator::new(self.identity.clone(), self.rng.fork()),
             parked: Default::default(),
+            commands: Vec::new(),
             withheld: BTreeSet::new(),
             withheld_jobs: BTreeSet::new(),
         };
         for key in doubts {
-            self.state.keys.jobs_of(key).for_each(|job| claims.withhold(key, job));
+            for job in Vec::from_iter(self.state.keys.jobs_of(key)) {
+                let known = self.state.jobs[&job];
+                if known.phase == Phase::Ended
+                    && self.outcome(job, known)?.started == Some(false)
+                    && self.shared_family(job)?.is_some()
+                {
+                    claims.withhold(key, job);
+                }
+            }
         }
-        claims
+        Ok(claims)
     }
 
     fn has_uploaded_keys(&self) -> bool {
@@ -279,6 +310,10 @@ impl<D: Disk> Worker<D> {
         };
         self.claims = claims;
         let Some(Draft { number, doubts, needs_entry }) = draft? else { return Ok(()) };
+        let Claims { claimant, parked, .. } = self.claims();
+        // The coordinator's clock may be wrong, so it gets to turn a batch back only once.
+        let deadlines = doubts.iter().filter_map(|&key| parked.deadline_ms(key));
+        claimant.set_deadline(deadlines.min().filter(|_| !needs_entry));
         doubts.into_iter().try_for_each(|key| self.doubt(key))?;
         if needs_entry {
             self.reserve(0)?;
@@ -392,6 +427,10 @@ impl<D: Disk> Ledger for Worker<D> {
 
     fn has_forgotten(&self) -> bool {
         self.state.forgot_ms.is_some() && !self.may_have_lost_keys()
+    }
+
+    fn may_lack_own_keys(&self) -> bool {
+        self.open_gap() >= Some(Gap::Own)
     }
 
     fn has_orphans(&self) -> bool {

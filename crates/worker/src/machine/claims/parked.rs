@@ -97,6 +97,22 @@ impl Parked {
         waiters
     }
 
+    /// Returns whether it was the last that waited for its key.
+    pub fn remove(&mut self, key: Family, job: JobId) -> bool {
+        let Some(waiters) = self.users.remove(&job).and(self.waiters.get_mut(&key)) else {
+            return false;
+        };
+        for Waiter { request, .. } in waiters.extract_if(.., |it| it.request.job() == job) {
+            self.bytes -= bytes(&request);
+        }
+        waiters.is_empty() && self.waiters.remove(&key).is_some()
+    }
+
+    /// Until when any request for this key can be accepted.
+    pub fn deadline_ms(&self, key: Family) -> Option<u64> {
+        self.waiters.get(&key)?.iter().map(|it| it.request.deadline_ms).max()
+    }
+
     /// Those who have just waited long enough to be told why.
     pub fn poll_late(&mut self, now: Duration) -> Vec<(SessionId, JobId)> {
         let mut late = Vec::new();

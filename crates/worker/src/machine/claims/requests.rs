@@ -61,6 +61,15 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    /// For a request that is settled. A hold of its key would fail another worker's job with a conflict.
+    pub(in crate::machine) fn unpark(&mut self, request: &VerifiedRequest) {
+        if let Some((claims, key)) = self.claims.as_mut().zip(request.key.as_deref())
+            && claims.parked.remove(Family::of(key), request.job())
+        {
+            claims.claimant.withdraw(Family::of(key));
+        }
+    }
+
     pub(super) fn tell_the_parked(&mut self) {
         let now = self.now.tick;
         for (session, job) in self.claims().parked.poll_late(now) {

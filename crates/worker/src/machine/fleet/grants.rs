@@ -95,7 +95,8 @@ impl<D: Disk> Worker<D> {
         for (known, left_ms) in Vec::from_iter(self.state.fleet.fleets()) {
             let is_left = Some(known) != fleet;
             if is_left != left_ms.is_some() {
-                let left_ms = is_left.then(|| self.state.clock.time_ms());
+                let earlier = self.state.fleet.unrecorded_leaving_ms(known);
+                let left_ms = is_left.then(|| earlier.unwrap_or(self.state.clock.time_ms()));
                 self.record_for_fleet(fleet::Record::Left(known, left_ms))?;
             }
         }

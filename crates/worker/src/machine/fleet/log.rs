@@ -24,7 +24,7 @@ impl<D: Disk> Worker<D> {
         let lease = lease.map(|it| it.1).or(self.state.fleet.lease(replica.membership().fleet));
         let is_due = lease.is_none_or(|it| it.has_run_out(self.lease_from(self.now)));
         // The fleet gives no grant on a worker that has yet to join, or has been removed.
-        let admins = (is_due && member.has_joined()).then(|| replica.roster().awaited_admins())?;
+        let admins = (is_due && member.has_joined()).then(|| replica.awaited_admins())?;
         match self.claims.as_ref().and_then(|it| it.host()) {
             _ if admins.is_empty() && replica.is_orderer() => None,
             None => Some(Wait::Unnamed),
@@ -51,6 +51,8 @@ impl<D: Disk> Worker<D> {
         caller: Address,
         offer: Offer,
     ) -> Result<Option<Page>> {
+        self.pause_if_gap()?;
+        self.tell_of_loss();
         let Some(member) = &mut self.fleet.member else { return Ok(None) };
         let page = member.replica.answer(caller, offer, self.now);
         if page.is_member.is_none() {
@@ -67,12 +69,11 @@ impl<D: Disk> Worker<D> {
         let Some(Member { replica, lease, .. }) = &self.fleet.member else { return Ok(()) };
         let (membership, last) = (replica.membership(), lease.map(|(asked_at, _)| asked_at));
         let (fleet, recorded) = (membership.fleet, self.state.fleet.lease(membership.fleet));
-        // A fleet with no coordinator gets one lease in which to name it.
-        let is_first = recorded.is_none() && membership.predates_coordinator();
+        // Whatever a newcomer lacks was ordered after the last edit that it has.
+        let is_first = recorded.is_none() && replica.awaited_admins().is_empty();
         let edited_ms = is_first.then(|| replica.last_edit_ms()).flatten();
         let first = edited_ms.map(|it| Now { wall_ms: it.min(self.now.wall_ms), ..self.now });
-        let is_own =
-            is_read && replica.is_orderer() && replica.roster().awaited_admins().is_empty();
+        let is_own = is_read && replica.is_orderer() && replica.awaited_admins().is_empty();
         let asked = is_own.then_some(self.now).or(replica.heard()).or(first);
         let Some(asked) = asked.filter(|it| Some(it.tick) > last) else {
             return Ok(());
@@ -82,6 +83,25 @@ impl<D: Disk> Worker<D> {
         match lease.is_worth_recording(recorded) {
             true => self.record(Record::Fleet(fleet::Record::Lease(fleet, lease))),
             false => Ok(()),
+        }
+    }
+
+    /// A clock's jump can end a lease long before the next read. One that gets no answer is repeated.
+    pub(super) fn read_if_lease_has_lapsed(&mut self) {
+        let now = self.lease_from(self.now);
+        if let Some(member) = self.fleet.member.as_mut().filter(|it| !it.is_reading)
+            && let Some((_, lease)) = member.lease
+            && lease.has_run_out(now)
+            && member.lapsed.replace(lease) != Some(lease)
+        {
+            member.read_soon();
+        }
+    }
+
+    pub(super) fn tell_of_loss(&mut self) {
+        if let Some(Member { replica, .. }) = &mut self.fleet.member {
+            let book = self.state.books.get(&replica.membership().fleet);
+            replica.set_own_loss(book.and_then(|it| it.loss));
         }
     }
 
@@ -113,6 +133,9 @@ impl<D: Disk> Worker<D> {
         let records = new.into_iter().map(|(id, fact)| fleet::Record::Fact(fleet, id, fact));
         let records: Vec<_> = records.collect();
         if records.is_empty() {
+            if self.fleet.later_host().is_some() {
+                self.follow_roster();
+            }
             return Ok(());
         }
         // Joining a fleet is no new invitation of the people who are in it.

@@ -10,7 +10,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, JobId, backoff, codec,
-    fleet::{Grant, Kind, Mark, Replica, Report},
+    fleet::{Grant, Kind, Loss, Mark, Replica, Report},
     job::Statement,
     message::WorkerMessage,
     route::LinkEvent,
@@ -53,6 +53,8 @@ struct Member {
     recorded: Option<u64>,
     /// The coordinator's last word in this run, and when it was asked for.
     lease: Option<(Duration, Lease)>,
+    /// The last lease whose end has caused a read.
+    lapsed: Option<Lease>,
     /// The reads since one had that word.
     unanswered: u32,
     is_reading: bool,
@@ -75,8 +77,29 @@ struct Member {
 }
 
 impl Fleet {
+    /// Whether the recorded roster has the word of the coordinator, which may be this worker.
+    pub fn is_current(&self) -> bool {
+        self.recorded().is_some_and(Replica::is_current)
+    }
+
+    /// Whether a census has named this loss, or another worker has shown that it orders the log.
+    pub fn has_made_up_for(&self, loss: Loss) -> bool {
+        let is_anothers = |it: &Replica| it.is_current() && !it.is_orderer();
+        self.recorded().is_some_and(|it| it.roster().has_census_for(loss) || is_anothers(it))
+    }
+
+    /// See [`Replica::later_host`].
+    pub fn later_host(&self) -> Option<Address> {
+        self.member.as_ref()?.replica.later_host()
+    }
+
     pub fn has_orphans(&self) -> bool {
         self.member.as_ref().is_some_and(|member| !member.replica.orphans().is_empty())
+    }
+
+    fn recorded(&self) -> Option<&Replica> {
+        let Member { replica, recorded, .. } = self.member.as_ref()?;
+        (*recorded == Some(replica.revision())).then_some(replica)
     }
 }
 
@@ -88,7 +111,7 @@ impl Member {
     fn read_again_if_unanswered(&mut self, now: Duration) {
         let roster = self.replica.roster();
         let has_none = self.has_joined() && roster.appointment().is_none();
-        let is_answered = self.replica.is_current() && roster.awaited_admins().is_empty();
+        let is_answered = self.replica.is_current() && self.replica.awaited_admins().is_empty();
         if is_answered || roster.is_left_out() || has_none {
             self.unanswered = 0;
         } else {
@@ -159,6 +182,8 @@ impl<D: Disk> Worker<D> {
             self.await_roster();
             self.journal.refresh_mirrors();
         }
+        self.tell_of_loss();
+        self.read_if_lease_has_lapsed();
         let mut has_caught_up = self.config.fleet.is_none() && !self.fleet.is_applied;
         if let Some(member) = &mut self.fleet.member {
             if member.next_read_at <= now.tick {
@@ -271,6 +296,7 @@ impl<D: Disk> Worker<D> {
             replica: Replica::new(membership, self.identity.clone(), saved, self.rng.fork()),
             recorded: None,
             lease: None,
+            lapsed: None,
             unanswered: 0,
             is_reading: false,
             read_at: self.now.tick,

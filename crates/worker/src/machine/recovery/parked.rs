@@ -74,6 +74,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Owner(_)
         | Record::Grant(_)
         | Record::Released(..)
+        | Record::Held(..)
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)

@@ -2,7 +2,9 @@
 
 use super::*;
 use crate::world::Weather;
+use sealrun_protocol::Identity;
 use sealrun_worker::Command;
+use std::sync::Arc;
 
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -26,6 +28,14 @@ impl Story {
         draft.key = Some(format!("left{}", self.drafts));
         let job = self.world.submit(0, vec![draft])[0];
         self.go_on_until(|story| story.entry_at(0, job).is_some_and(|it| it.left)).map(|()| job)
+    }
+
+    /// Its user then shuts the laptop.
+    fn leave_a_cancel(&mut self, client: usize, job: JobId) -> Told {
+        self.world.cancel(client, job);
+        self.go_on_until(|story| story.entry_at(client, job).is_some_and(|it| it.cancel_left))?;
+        self.world.switch_off(Who::Client(client));
+        Ok(())
     }
 
     fn go_on_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Told {
@@ -140,6 +150,87 @@ fn a_change_of_members_loses_no_left_cancel() -> Told {
         true => fail(Promise::P4, format!("job {job:?} started although its cancel was left")),
         false => Ok(()),
     }
+}
+
+/// One mirror missed the cancel, another has forgotten it, and the third has it behind much else.
+#[test]
+fn a_restored_mirror_outvotes_no_left_cancel() -> Told {
+    for restarts in [false, true] {
+        let (mut story, _) = begin(1, 3)?;
+        let job = story.leave_one(0)?;
+        (0..100).try_for_each(|_| story.leave_one(150_000).map(drop))?;
+        story.world.run_for(Duration::from_secs(5))?;
+        let snapshot = story.world.nodes[0].disk.copy();
+        story.world.switch_off(Who::Node(2));
+        story.leave_a_cancel(0, job)?;
+        story.world.stop(Who::Node(1), Stop::Kill);
+        story.world.roll_back_volume(0, &snapshot);
+        story.world[Who::Node(1)].slow_disk_until = story.world.now + PATIENCE;
+        (0..3).map(Who::Node).chain([WORKER]).for_each(|who| story.world.switch_on(who));
+        if restarts {
+            story.go_on_until(|it| {
+                it.world.status(0).is_some_and(|it| it.state != Activity::Starting)
+            })?;
+            story.world.run_for(20 * MOMENT)?;
+            story.world.stop(WORKER, Stop::Kill);
+        }
+        story.ensure_unstarted(job)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_with_a_full_disk_keeps_the_mirror_that_has_a_left_cancel() -> Told {
+    let (mut story, members) = begin(1, 2)?;
+    let job = story.leave_one(0)?;
+    story.leave_a_cancel(0, job)?;
+    (0..2).for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
+    story.world.run_for(Duration::from_secs(30))?;
+    let disk = story.world.disk(WORKER).expect("it has one");
+    disk.set_capacity(Some(disk.used_bytes()));
+    story.world.switch_on(WORKER);
+    story.world.run_for(Duration::from_secs(10))?;
+    story.world.set_draining(members[0], true);
+    story.world.run_for(Duration::from_secs(60))?;
+    assert_eq!(story.member_nodes(), members);
+    disk.set_capacity(None);
+    story.go_on_until(|story| story.member_nodes() == [1 - members[0]])?;
+    story.ensure_unstarted(job)
+}
+
+#[test]
+fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
+    let (mut story, _) = begin(1, 3)?;
+    story.world.switch_on(WORKER);
+    story.calm()?;
+    story.allow_the_guest(&["quick"])?;
+    story.guests_card()?;
+    story.world.command(0, Command::Pause { task: None });
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
+    let job = story.world.submit(GUEST, vec![draft])[0];
+    story.go_on_until(|story| story.entry_at(GUEST, job).is_some_and(|it| it.receipt.is_some()))?;
+    story.world.switch_off(WORKER);
+    story.world.run_for(Duration::from_secs(60))?;
+    story.leave_a_cancel(GUEST, job)?;
+    (0..3).for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
+    story.world.run_for(Duration::from_secs(60))?;
+
+    // The worker holds the command until it serves, and so obeys it before it reads the cancel.
+    let next = Arc::new(Identity::generate(&mut story.world.dice.rng()));
+    let allow = Command::Allow { name: "guest".into(), address: next.address(), tasks: Vec::new() };
+    story.world.switch_on(WORKER);
+    story.go_on_until(|story| story.world.status(0).is_some())?;
+    story.world.command(0, Command::Replacing(allow.into()));
+    story.wait_for(|story| story.left_bytes())?;
+    story.world.stop(WORKER, Stop::PowerLoss);
+    story.world.switch_on(Who::Client(GUEST));
+    story.move_in(GUEST, Some(next))?;
+    let grant = story.guests_card()?.grant.expect("it has the name");
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    story.ask(GUEST, &ClientMessage::Release(job, grant, None))?;
+    story.ensure_unstarted(job)?;
+    story.ask(GUEST, &ClientMessage::Release(job, grant, Some(Vec::new())))?;
+    story.go_on_until(|story| story.world.checker.has_run(job))
 }
 
 /// Its deadline is too far ahead, so it waits while both of its mirrors are drained.

@@ -61,6 +61,16 @@ fn a_recovered_coordinator_confirms_no_roster_until_the_other_administrator_has_
     Ok(())
 }
 
+#[test]
+fn a_lease_that_a_clocks_jump_ends_is_renewed_at_once() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    lab.world()[Who::Instrument(0)].skew_ms -= 2 * HOUR.as_millis() as i64;
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.idle(10)?;
+    lab.expect_start(key, "it waits for the next read of the roster")
+}
+
 impl Lab {
     fn submit_quick(&mut self) -> Told<JobId> {
         self.world().query(0, ClientMessage::Tasks);

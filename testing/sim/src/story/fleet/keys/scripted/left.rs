@@ -8,8 +8,8 @@ use sealrun_storage::fake::FakeDisk;
 
 const WORKER: Who = Who::Copy(0);
 
-#[test]
-fn a_left_cancel_that_awaits_the_coordinator_holds_up_nothing_else() -> Told {
+/// The worker is back, has run a job that was left, and waits with a cancel by key.
+fn with_a_waiting_cancel() -> Told<Lab> {
     let mut lab = Lab::with_hub(0)?;
     lab.world().are_tasks_sure = true;
     lab.world().stop(WORKER, Stop::Kill);
@@ -32,7 +32,32 @@ fn a_left_cancel_that_awaits_the_coordinator_holds_up_nothing_else() -> Told {
     lab.idle(30)?;
     let checker = &lab.world().checker;
     assert!(checker.has_run(jobs[0]), "{:?}", checker.outcome(jobs[0]));
+    Ok(lab)
+}
 
+#[test]
+fn a_waiting_cancel_counts_although_only_the_journal_has_it() -> Told {
+    let mut lab = with_a_waiting_cancel()?;
+    // One at a time, they would copy it from each other.
+    lab.world().epoch_may_change = true;
+    (0..3).for_each(|node| lab.world().swap_mirror_disk(node, &FakeDisk::new()));
+    lab.idle(90)?;
+    assert!(lab.world().nodes.iter().all(|node| node.left_bytes() == 0));
+    lab.world().stop(WORKER, Stop::PowerLoss);
+    lab.idle(30)?;
+    assert_eq!(lab.world().status(0).map(|it| it.keys), Some(0));
+    lab.turn_on(HUB);
+    lab.idle(60)?;
+    lab.end_pauses(HUB);
+    lab.repair_roster()?;
+    lab.idle(60)?;
+    assert_eq!(lab.world().status(0).map(|it| it.keys), Some(1), "the cancel is lost");
+    Ok(())
+}
+
+#[test]
+fn a_left_cancel_that_awaits_the_coordinator_holds_up_nothing_else() -> Told {
+    let mut lab = with_a_waiting_cancel()?;
     for node in 0..3 {
         lab.world().swap_mirror_disk(node, &FakeDisk::new());
         lab.idle(60)?;

@@ -6,6 +6,7 @@ mod lease;
 mod left;
 mod offices;
 mod relay;
+mod settings;
 
 use super::lab::{Lab, WORKERS};
 use crate::{

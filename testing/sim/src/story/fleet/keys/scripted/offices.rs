@@ -1,7 +1,10 @@
 //! Moves and recoveries, under a relay that shows each administrator another roster.
 
 use super::{ADA, HUB, Lab, Told};
-use crate::story::fleet::{BOB, WORKER};
+use crate::story::{
+    DAY,
+    fleet::{BOB, WORKER},
+};
 
 #[test]
 fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
@@ -148,19 +151,95 @@ fn a_move_that_is_shown_late_undoes_no_recovery() -> Told {
 #[test]
 fn a_coordinator_that_notices_a_gap_asks_every_worker() -> Told {
     let mut lab = Lab::with_hub(0)?;
-    let snapshots = Vec::from_iter(lab.world().nodes.iter().map(|node| node.disk.copy()));
-    let backup = lab.instrument(HUB).copy();
-    let key = lab.spend(0)?;
-    lab.world().epoch_may_change = true;
-    lab.turn_off(0);
-    lab.restore(HUB, backup);
-    (0..3).for_each(|node| lab.world().roll_back_volume(node, &snapshots[node]));
+    let key = lab.roll_back_after(HUB, |_| Ok(()))?;
     lab.idle(30)?;
     lab.end_pauses(1);
     lab.expect_taken_in_the_end(1, key)
 }
 
+#[test]
+fn a_coordinator_that_notices_a_gap_waits_for_a_worker_that_it_has_forgotten() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    lab.turn_off(1);
+    let key = lab.roll_back_after(HUB, |lab| lab.enrol(BOB, 0))?;
+    lab.turn_on(1);
+    lab.idle(30)?;
+    lab.end_pauses(1);
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_host_that_has_forgotten_its_appointment_trusts_no_second_handover() -> Told {
+    let mut lab = Lab::with_workers(0, &[1, HUB])?;
+    let key = lab.roll_back_after(1, |lab| {
+        lab.appoint(ADA, 1, false)?;
+        lab.await_coordinator()?;
+        lab.turn_off(HUB);
+        lab.enrol(BOB, 0)
+    })?;
+    lab.idle(60)?;
+    lab.turn_on(HUB);
+    lab.idle(60)?;
+    lab.end_pauses(1);
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_key_that_both_records_have_lost_waits_for_its_workers_owner() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    lab.appoint(ADA, 0, false)?;
+    lab.await_coordinator()?;
+    lab.idle(5)?;
+    let key = lab.roll_back_after(0, |_| Ok(()))?;
+    lab.turn_on(0);
+    lab.idle(30)?;
+    lab.repair_roster()?;
+    lab.end_pauses(1);
+    let job = lab.run(1, key).expect("it has shown a card");
+    lab.idle(60)?;
+    assert!(lab.world().lab.waits[&job].contains("spent keys of seq0."));
+    lab.cancel(job);
+    lab.idle(1)?;
+    lab.end_pauses(0);
+    lab.spend(1).map(drop)
+}
+
+#[test]
+fn a_worker_that_may_no_longer_read_the_roster_answers_a_census() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.fleet.edit(ADA, |edit| edit.remove_worker("seq0").map(|()| Default::default()))?;
+    lab.world().leap(31 * DAY);
+    lab.idle(10)?;
+    lab.recover(1)?;
+    lab.turn_on(0);
+    lab.await_coordinator()?;
+    lab.expect_taken(1, key)
+}
+
 impl Lab {
+    /// After these events, the first worker spends a key and goes off. The other one and every node
+    /// then go back to before them.
+    fn roll_back_after(
+        &mut self,
+        at: usize,
+        events: impl FnOnce(&mut Self) -> Told,
+    ) -> Told<usize> {
+        let snapshots = Vec::from_iter(self.world().nodes.iter().map(|node| node.disk.copy()));
+        let backup = self.instrument(at).copy();
+        let joined = self.world().fleet.confirmed.successors.clone();
+        events(self)?;
+        let key = self.spend(0)?;
+        self.world().epoch_may_change = true;
+        self.turn_off(0);
+        self.restore(at, backup);
+        // Only the worker that is off still knows that it has joined.
+        self.world().fleet.confirmed.successors = joined;
+        (0..3).for_each(|node| self.world().roll_back_volume(node, &snapshots[node]));
+        Ok(key)
+    }
+
     /// A wait for him would hide whether the census also waits for the workers.
     fn recover_without_bob(&mut self, at: usize) -> Told {
         self.appoint(ADA, at, true)?;
