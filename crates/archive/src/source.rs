@@ -57,6 +57,8 @@ struct Walk {
     content_room: u64,
     /// For the listing, the contents and their padding together.
     archive_room: u64,
+    /// A block of zeros may be a hole that [`Source::release`] has made.
+    is_hollow: bool,
     left_out: Names,
     outer_links: Names,
     /// FIFOs, sockets and devices, which hold no bytes.
@@ -73,12 +75,23 @@ impl Source {
     /// Takes at most `limit` bytes of contents. What can never be packed is named in the note. A
     /// fault that may pass is an error, so that nothing is left out for it.
     pub fn survey(root: &Path, limit: u64) -> Result<Self, Error> {
+        Self::walk(root, limit, false)
+    }
+
+    /// Likewise, for a folder that has not got back all that it released. Copies fill holes in, so
+    /// each file with a block of zeros is left out.
+    pub fn survey_without_holes(root: &Path, limit: u64) -> Result<Self, Error> {
+        Self::walk(root, limit, true)
+    }
+
+    fn walk(root: &Path, limit: u64, is_hollow: bool) -> Result<Self, Error> {
         let folder = Folder::open(root).at(root)?;
         let mut walk = Walk {
             found: Vec::new(),
             listing_room: MAX_LISTING_BYTES,
             content_room: limit,
             archive_room: MAX_PAYLOAD_BYTES - Header::BYTES as u64 - 2 * BLOCK,
+            is_hollow,
             left_out: Names::default(),
             outer_links: Names::default(),
             specials: Names::default(),
@@ -161,13 +174,11 @@ impl Source {
         Ok(pinned)
     }
 
-    /// Makes holes of this stretch of the archive, in files of at least `min_len` bytes. All before
-    /// the stretch must be stored too.
-    pub fn release(&self, stretch: Range<u64>, min_len: u64) -> Result<(), Error> {
+    /// Makes holes of this stretch of the archive. All before the stretch must be stored too.
+    pub fn release(&self, stretch: Range<u64>) -> Result<(), Error> {
         self.each_file(stretch, |folder, path, Overlap { member, offset, part }| {
             let len = self.manifest.members()[member].len;
-            if len < min_len || self.last_name(folder, &folder.read(path)?, member)? != Some(member)
-            {
+            if self.last_name(folder, &folder.read(path)?, member)? != Some(member) {
                 return Ok(());
             }
             let (start, end) = (offset / BLOCK * BLOCK, offset + part.len() as u64);
@@ -273,6 +284,7 @@ impl Walk {
         let mut lens = [0; 2];
         for (name, len) in STREAM_NAMES.map(str::as_bytes).into_iter().zip(&mut lens) {
             match folder.read(name).and_then(|file| file.metadata()) {
+                Ok(_) if self.leaves_out_holes(folder, name, name)? => {}
                 Ok(metadata) => *len = metadata.len(),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => self.unreadable(name, error)?,
@@ -314,6 +326,9 @@ impl Walk {
                 let name = name?;
                 let path = [&prefix[..], &name].concat();
                 match parent.examine(&name, path.clone()) {
+                    Ok(Some(found))
+                        if found.entry.kind.is_file()
+                            && self.leaves_out_holes(parent, &name, &path)? => {}
                     Ok(Some(found)) => {
                         let is_folder = found.entry.kind == Kind::Folder;
                         if self.add(out, found) && is_folder {
@@ -358,6 +373,14 @@ impl Walk {
         false
     }
 
+    fn leaves_out_holes(&mut self, parent: &Folder, name: &[u8], path: &[u8]) -> io::Result<bool> {
+        let has_holes = self.is_hollow && has_block_of_zeros(&parent.read(name)?)?;
+        if has_holes {
+            self.left_out.add(path, "a part of it was lost while it was being stored");
+        }
+        Ok(has_holes)
+    }
+
     fn unreadable(&mut self, path: &[u8], error: io::Error) -> io::Result<()> {
         if !Source::is_lasting(&error) {
             return Err(error);
@@ -387,6 +410,18 @@ impl Names {
 fn shown(path: &[u8]) -> String {
     let cut = path.len().saturating_sub(100);
     format!("{}{:?}", if cut > 0 { "…" } else { "" }, OsStr::from_bytes(&path[cut..]))
+}
+
+fn has_block_of_zeros(file: &File) -> io::Result<bool> {
+    let (len, mut buffer) = (file.metadata()?.len(), vec![0; 64 * BLOCK_BYTES]);
+    for at in (0..len).step_by(buffer.len()) {
+        let count = (len - at).min(buffer.len() as u64) as usize;
+        file.read_exact_at(&mut buffer[..count], at)?;
+        if buffer[..count].chunks(BLOCK_BYTES).any(|block| block.iter().all(|&byte| byte == 0)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A task may have made its file read-only. The mode is left as it was.

@@ -17,8 +17,14 @@ def case_a_cancel_while_the_mirrors_are_full_does_not_stop_the_worker():
             "the wait for the mirrors",
             60,
         )
-        until(lambda: shutil.disk_usage(disk).free > 170e6, "the sealing")
-        time.sleep(3)
+
+        def has_settled():
+            before = shutil.disk_usage(disk).free
+            time.sleep(3)
+            return abs(shutil.disk_usage(disk).free - before) < 1e6
+
+        until(has_settled, "the sealing")
+        need(shutil.disk_usage(disk).free > 135e6, "sealing has taken more than its window of the disk")
         if os.environ.get("CONTROL") != "1":
             rig.job("cancel", "w/K", "--wait", "10s")
         subprocess.run(

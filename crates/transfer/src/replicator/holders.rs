@@ -66,6 +66,20 @@ impl Replicator {
         whole.map(|mirror| mirror.address).collect()
     }
 
+    /// How many of its first pieces a quorum of the members has reported.
+    pub fn pieces_on_quorum(&self, blob: BlobId) -> u32 {
+        let from_start = |it: &Mirror| Some(it.copies.get(&blob)?.get(&0)?.end);
+        let mut ends = Vec::from_iter(self.members().map(|it| from_start(it).unwrap_or(0)));
+        ends.sort_by_key(|&end| Reverse(end));
+        ends.get(quorum::size(ends.len()) - 1).copied().unwrap_or(0)
+    }
+
+    /// What the mirrors that still answer have of it between them.
+    pub fn pieces_within_reach(&self, blob: BlobId, now: Duration) -> Pieces {
+        let sources = self.mirrors.iter().filter(|it| it.is_source(now));
+        sources.filter_map(|it| it.copies.get(&blob)).flat_map(Pieces::iter).cloned().collect()
+    }
+
     /// The blobs that lacked a holder at the last [`Self::place_blobs`].
     pub fn short(&self) -> &BTreeSet<BlobId> {
         &self.short

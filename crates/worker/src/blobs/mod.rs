@@ -3,6 +3,7 @@
 //! The [`Manager`] decides what is kept, copied, served and deleted, with no I/O. Its `Replicator`
 //! works out what each mirror needs. [`BlobStore`] is its shell.
 
+mod hollow;
 mod manager;
 mod operations;
 mod output;
@@ -73,6 +74,10 @@ pub enum BlobEvent {
     Recounted(u64),
     /// The mirrors have more of a new result than ever before. It is sent once a second at most.
     Copying,
+    /// A quorum of the mirrors has this many of a new result's first chunks. It is sent when that changes.
+    Copied(BlobId, u32),
+    /// This disk has lost a piece of a new result.
+    Damaged(BlobId),
     /// The mirrors have no room for this upload after all.
     Refused(BlobId),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.

@@ -2,7 +2,11 @@
 //!
 //! The worker's state machine decides which of these calls to make. All of them block.
 
-use super::{Shelf, unpack::bytes_as_output};
+use super::{
+    Shelf,
+    hollow::{HollowMark, is_hollow},
+    unpack::bytes_as_output,
+};
 use crate::machine::OutputDisk;
 use sealrun_archive::{At, Error, Header, Manifest, Source, hash_chunk};
 use sealrun_protocol::{
@@ -30,13 +34,10 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-/// A result over this is sealed in place, and may be fetched meanwhile.
+/// A result over this may be fetched while it is sealed, which on a tight disk is done in place.
 pub const LARGE_BYTES: u64 = 4 * CHUNK_BYTES as u64;
 /// Nothing else of the job can go on meanwhile.
 const HASHING_THREADS: u32 = 8;
-const SMALL_FILE_BYTES: u64 = 1 << 20;
-/// So many times a result's size.
-const AMPLE_ROOM: u64 = 16;
 /// A listing or a stream up to this long travels in the outcome.
 const QUOTED_BYTES: usize = 2 << 10;
 /// A stream up to this long, which is what clients show, has a hash of its own there.
@@ -60,12 +61,16 @@ pub struct Survey {
 }
 
 /// What the disk has of a blob.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Opened {
     /// Chunks, in order.
     pub missing: Vec<u32>,
     /// How many chunks the archive's listing reaches into.
     pub listing_chunks: u32,
+    /// The missing chunks do not fit beside their files.
+    pub is_tight: bool,
+    /// An I/O error may hide some of them.
+    pub has_unread: bool,
 }
 
 pub struct JobOutput {
@@ -137,9 +142,12 @@ impl JobOutput {
         }
     }
 
-    fn look(&self, limit: u64) -> Result<Option<Source>, Error> {
+    fn look(
+        &self,
+        survey: impl Fn(&Path) -> Result<Source, Error>,
+    ) -> Result<Option<Source>, Error> {
         for root in self.folder.iter().chain([&self.aside]) {
-            match Source::survey(root, limit) {
+            match survey(root) {
                 Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
                 source => return source.map(Some),
             }
@@ -180,9 +188,63 @@ impl JobOutput {
         }
     }
 
-    fn has_released(&self, stored: &Stored) -> Result<bool, Error> {
+    /// The pieces that can be read now, and whether an error hides any.
+    fn scan(&self, stored: &Stored, count: u32) -> (Pieces, bool) {
+        match stored.rescan(count) {
+            Ok(held) => (held, false),
+            Err(_) => {
+                let read = stored.held().into_iter().flat_map(runs).flat_map(|it| stored.read(it));
+                (read.map(|(index, _)| index..index + 1).collect(), true)
+            }
+        }
+    }
+
+    fn has_origin(&self, stored: &Stored) -> Result<bool, Error> {
         let folder = &self.shelf.folder;
         Ok(unless_missing(folder.open(&stored.origin())).at(folder.path())?.is_some())
+    }
+
+    /// How many of the blob's first chunks may be holes in the folder. Earlier releases made no mark.
+    fn released(&self, blob: &Blob, stored: &Stored) -> Result<u32, Error> {
+        let (root, all) = (self.root()?, blob.chunks.len() as u32);
+        match HollowMark::of(root, blob.id).chunks().at(root)? {
+            Some(chunks) => Ok(chunks.min(all)),
+            None => Ok(if self.has_origin(stored)? { all } else { 0 }),
+        }
+    }
+
+    /// Without room for a second copy, the blob gives up its end as the files take that back. That
+    /// would drop pieces that an error hides too, so it needs `may_shrink`.
+    fn write_back(
+        &self,
+        (opener, stored): (&Opener, &Stored),
+        held: &Pieces,
+        source: &Source,
+        may_shrink: bool,
+    ) -> Result<(), Error> {
+        let root = self.root()?;
+        let write_back = |pieces: Range<u32>| {
+            let parts = held.overlapping(&pieces);
+            let parts = parts.map(|it| it.start.max(pieces.start)..it.end.min(pieces.end));
+            for run in parts.flat_map(runs) {
+                self.read(opener, stored, run, |plain, at| source.restore(plain, at))?;
+            }
+            sealrun_storage::sync_file_system(root).at(root)
+        };
+        let listing = Shape { len: source.manifest.streams()[0].start }.pieces();
+        let (dir, count) = (self.shelf.folder.path(), opener.shape.pieces());
+        let mut end = held.last().map_or(0, |last| last.end);
+        loop {
+            let free = self.shelf.folder.capacity().at(dir)?.free;
+            let step = (free / 2 / PIECE_BYTES as u64).clamp(1, u32::MAX.into()) as u32;
+            if end <= step.max(listing) || !may_shrink {
+                return write_back(0..end);
+            }
+            let start = (end - step).max(listing);
+            write_back(start..end)?;
+            stored.drop_from(start, count).at(dir)?;
+            end = start;
+        }
     }
 
     /// Filling the disk, only to fail, would starve the journal each time.
@@ -211,7 +273,11 @@ impl OutputDisk for JobOutput {
     type Error = Error;
 
     fn survey(&self, limit: u64) -> Result<Option<Survey>, Error> {
-        let Some(source) = self.look(limit)? else { return Ok(None) };
+        let survey = |root: &Path| match is_hollow(root).at(root)? {
+            true => Source::survey_without_holes(root, limit),
+            false => Source::survey(root, limit),
+        };
+        let Some(source) = self.look(survey)? else { return Ok(None) };
         let len = source.manifest.len();
         let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
         let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
@@ -233,29 +299,33 @@ impl OutputDisk for JobOutput {
     fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
         let shape = Shape::of(blob)?;
         let stored = self.shelf.to_seal(blob.id, shape.pieces());
-        let held = stored.rescan(shape.pieces()).at(self.shelf.folder.path())?;
+        let (held, has_unread) = self.scan(&stored, shape.pieces());
         let surveyed = self.state().source.clone();
         // A survey cannot be repeated once there are holes, but by then the listing is sealed.
         let source = match (surveyed, self.listed(blob, &stored, &held)?) {
             (Some(source), _) => Some(source),
             (None, Some(source)) => Some(source.into()),
-            (None, None) => self.look(limit)?.map(Arc::new),
+            (None, None) => self.look(|root| Source::survey(root, limit))?.map(Arc::new),
         };
         let source = source.filter(|source| source.manifest.len() == blob.len);
         let is_missing = |chunk: &u32| !covers(&held, shape.pieces_of(*chunk));
         let missing = Vec::from_iter((0..shape.chunks()).filter(is_missing));
         // Sealing must not begin, and fill the disk, unless it can end.
         let to_seal = missing.len() as u64 * CHUNK_BYTES as u64;
-        if let (Some(source), Some(&first), Err(_)) =
-            (&source, missing.first(), self.need_room(to_seal))
-        {
+        let is_tight = self.need_room(to_seal).is_err();
+        if let (Some(source), Some(&first), true) = (&source, missing.first(), is_tight) {
             let pinned = source.pinned_bytes(u64::from(first) * CHUNK_BYTES as u64)?;
             let padding = to_seal / PIECE_BYTES as u64 * (SLOT_BYTES - PIECE_BYTES) as u64;
             self.need_room(pinned.min(to_seal) + padding)?;
         }
         let listing = source.as_ref().map_or(blob.len, |it| it.manifest.streams()[0].start);
         *self.state() = State { source, open: Some((blob.clone(), stored).into()) };
-        Ok(Opened { missing, listing_chunks: Shape { len: listing }.chunks() })
+        Ok(Opened {
+            missing,
+            listing_chunks: Shape { len: listing }.chunks(),
+            is_tight,
+            has_unread,
+        })
     }
 
     fn seal(&self, chunk: u32) -> Result<bool, Error> {
@@ -280,57 +350,69 @@ impl OutputDisk for JobOutput {
         // Another copy of the worker may take the blob out of the journal, but not off this disk.
         let (blob, stored) = &*open;
         let (folder, origin) = (&self.shelf.folder, stored.origin());
-        if !self.has_released(stored)? {
+        let root = self.root()?;
+        unless_missing(HollowMark::of(root, blob.id).extend_to(chunks.end)).at(root)?;
+        if !self.has_origin(stored)? {
             folder.replace(&origin, &codec::encode(&(self.job, blob))).at(folder.path())?;
         }
         let offset = |chunk| source.manifest.len().min(u64::from(chunk) * CHUNK_BYTES as u64);
-        // A hole in a small file costs more than sealing it does, so those wait if there is room.
-        let is_roomy = self.need_room(source.manifest.len() * AMPLE_ROOM).is_ok();
-        let min_len = if is_roomy { SMALL_FILE_BYTES } else { 0 };
-        source.release(offset(chunks.start)..offset(chunks.end), min_len)
+        source.release(offset(chunks.start)..offset(chunks.end))
     }
 
-    fn restore(&self, blob: &Blob) -> Result<(), Error> {
+    fn restore(&self, blob: &Blob) -> Result<bool, Error> {
         let opener = Opener::new(blob)?;
-        let stored = self.shelf.to_seal(blob.id, opener.shape.pieces());
-        let held = stored.rescan(opener.shape.pieces()).at(self.shelf.folder.path())?;
-        // Nothing is released until the listing is sealed.
-        let Some(source) = self.listed(blob, &stored, &held)? else { return Ok(()) };
-        let root = self.root()?;
-        sealrun_storage::create_private_dir(root).at(root)?;
-        let write_back = |pieces: Range<u32>| {
-            let parts = held.overlapping(&pieces);
-            let parts = parts.map(|it| it.start.max(pieces.start)..it.end.min(pieces.end));
-            for run in parts.flat_map(runs) {
-                self.read(&opener, &stored, run, |plain, at| source.restore(plain, at))?;
+        let (shape, root) = (opener.shape, self.root()?);
+        let stored = self.shelf.to_seal(blob.id, shape.pieces());
+        let (held, has_unread) = self.scan(&stored, shape.pieces());
+        let (released, mark) = (self.released(blob, &stored)?, HollowMark::of(root, blob.id));
+        let source = match self.listed(blob, &stored, &held)? {
+            // Holes keep the names and lengths, which say where each byte belongs.
+            None if released > 0 && !has_unread => {
+                let found = self.look(|root| Source::survey(root, u64::MAX))?;
+                found.filter(|it| it.manifest.len() == blob.len)
             }
-            sealrun_storage::sync_file_system(root).at(root)
+            listed => listed,
         };
-        // Without room for a second copy, the blob gives up its end as the files take that back.
-        let listing = Shape { len: source.manifest.streams()[0].start }.pieces();
-        let (dir, count) = (self.shelf.folder.path(), opener.shape.pieces());
-        let mut end = held.last().map_or(0, |last| last.end);
-        loop {
-            let free = self.shelf.folder.capacity().at(dir)?.free;
-            let step = (free / 2 / PIECE_BYTES as u64).clamp(1, u32::MAX.into()) as u32;
-            if end <= step.max(listing) {
-                return write_back(0..end);
-            }
-            let start = (end - step).max(listing);
-            write_back(start..end)?;
-            stored.drop_from(start, count).at(dir)?;
-            end = start;
+        if source.is_some() {
+            sealrun_storage::create_private_dir(root).at(root)?;
         }
+        if released > 0 {
+            unless_missing(mark.extend_to(released)).at(root)?;
+        }
+        let Some(source) = source else {
+            return Ok(!has_unread && (released == 0 || held.is_empty()));
+        };
+        if !held.is_empty() {
+            self.write_back((&opener, &stored), &held, &source, !has_unread)?;
+        }
+        // The listing was never in the files, and a new survey has other times in it.
+        let first = (source.manifest.streams()[0].start / PIECE_BYTES as u64) as u32;
+        for chunk in 0..released {
+            let pieces = shape.pieces_of(chunk);
+            let is_as_hashed = || {
+                let found = hash_chunk(shape, chunk, |bytes, at| source.read_at(bytes, at));
+                found.is_ok_and(|it| it == blob.chunks[chunk as usize])
+            };
+            if !pieces.into_iter().all(|it| it < first || held.contains(&it)) && !is_as_hashed() {
+                return Ok(!has_unread);
+            }
+        }
+        mark.remove().at(root)?;
+        Ok(!has_unread)
     }
 
     /// Deletes the files that may have holes, all of which the blob holds.
     fn prune(&self, blob: &Blob) -> Result<(), Error> {
         let stored = self.shelf.to_seal(blob.id, Shape::of(blob)?.pieces());
-        if !self.has_released(&stored)? {
+        if self.released(blob, &stored)? == 0 {
             return Ok(());
         }
-        let held = stored.try_held().at(self.shelf.folder.path())?;
-        self.listed(blob, &stored, &held)?.map_or(Ok(()), |source| source.prune())
+        let (root, dir) = (self.root()?, self.shelf.folder.path());
+        match self.listed(blob, &stored, &stored.try_held().at(dir)?)? {
+            Some(source) => source.prune()?,
+            None => return Err(io::Error::other("its listing is yet to be fetched")).at(dir),
+        }
+        HollowMark::of(root, blob.id).remove().at(root)
     }
 
     /// It never replaces what is there.

@@ -130,6 +130,14 @@ impl<D: Disk> Worker<D> {
                 self.uploads.note_refused(blob);
                 Ok(())
             }
+            &BlobEvent::Copied(blob, chunks) => {
+                self.blob_copied(blob, chunks);
+                Ok(())
+            }
+            &BlobEvent::Damaged(blob) => {
+                self.blob_damaged(blob);
+                Ok(())
+            }
             BlobEvent::Copying => {
                 self.note_progress();
                 Ok(())

@@ -139,9 +139,10 @@ impl Outputs {
             opened.into_iter().partition(|(_, blob)| live.contains(&blob.id));
         for (job, blob) in strays {
             let folder = self.folders.folder(job)?;
-            match self.folders.output(job, folder).restore(&blob) {
+            match self.folders.restore(job, folder, &blob) {
                 Ok(()) => self.folders.store.call(Call::Forget(blob.id)),
                 Err(error) => {
+                    self.folders.store.call(Call::Park(blob.id));
                     tracing::warn!(%job, %error, "cannot restore its output until the next start")
                 }
             }
@@ -155,9 +156,8 @@ impl Outputs {
 
     /// Its holes are filled first, or they would pass for what its task wrote.
     pub fn rescue_now(&self, job: JobId) {
-        let restore = |(_, blob): &(JobId, Blob)| {
-            anyhow::Ok(self.folders.output(job, self.folders.folder(job)?).restore(blob)?)
-        };
+        let restore =
+            |(_, blob): &(JobId, Blob)| self.folders.restore(job, self.folders.folder(job)?, blob);
         match self.inherited.iter().filter(|(id, _)| *id == job).try_for_each(restore) {
             Ok(()) => self.folders.rescue(job),
             Err(error) => {
@@ -180,6 +180,12 @@ impl Folders {
         let keep_in = self.keep_in.as_ref().filter(|_| folder.is_some() || !usual.exists());
         let aside = keep_in.map_or(usual, |place| place.join(job.to_string()));
         JobOutput::new(self.store.shelf().clone(), job, folder, aside)
+    }
+
+    fn restore(&self, job: JobId, folder: Option<PathBuf>, blob: &Blob) -> anyhow::Result<()> {
+        let is_spent = self.output(job, folder).restore(blob)?;
+        anyhow::ensure!(is_spent, "a part of its sealed copy cannot be read");
+        Ok(())
     }
 
     fn folder(&self, job: JobId) -> io::Result<Option<PathBuf>> {

@@ -313,7 +313,10 @@ fn start_store(
     let (net, address, (sender, events)) =
         (net.clone(), worker.address(), mpsc::unbounded_channel());
     let connect = move || net.connect(Some(address));
-    // Whether it is sent depends on the machine's pace.
-    let on_event = move |event| _ = (event != BlobEvent::Copying).then(|| sender.send(event));
+    // Whether these are sent depends on the machine's pace.
+    let on_event = move |event| match event {
+        BlobEvent::Copying | BlobEvent::Copied(..) | BlobEvent::Damaged(_) => {}
+        event => drop(sender.send(event)),
+    };
     (BlobStore::with_link(dir.join("store"), worker.clone(), connect, on_event).unwrap(), events)
 }

@@ -1,7 +1,7 @@
 //! Output is deleted only once a committed result holds it.
 
 use crate::bench::*;
-use sealrun_protocol::{Hash, job::Blob, limits::CHUNK_BYTES};
+use sealrun_protocol::{BlobId, Hash, job::Blob, limits::CHUNK_BYTES};
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
     blobs::{BlobEvent, Opened, Purpose, Survey},
@@ -9,17 +9,30 @@ use sealrun_worker::{
 };
 use std::{cell::Cell, io, ops::Range, time::Duration};
 
-const CHUNKS: u32 = 5;
+/// One more than a tight disk holds twice.
+const CHUNKS: u32 = 10;
 
 /// A large result, beside a file that cannot be delivered.
 #[derive(Default)]
 pub struct Folder {
+    is_roomy: bool,
+    blob: Cell<BlobId>,
     is_pruned: Cell<bool>,
     sealed: Cell<u32>,
     has_holes: Cell<bool>,
 }
 
 impl Folder {
+    /// Serves before and after a quorum has reported what is sealed.
+    fn serve_and_copy(&self, bench: &mut Bench) {
+        self.serve(bench);
+        assert!(!self.has_holes.get());
+        let copied = BlobEvent::Copied(self.blob.get(), self.sealed.get());
+        bench.worker.handle_blob_event(copied, bench.now).unwrap();
+        bench.pass(Duration::from_millis(30));
+        self.serve(bench);
+    }
+
     /// Does what the worker asks of the disk, until it asks for nothing more.
     fn serve(&self, bench: &mut Bench) {
         let is_for_disk = |effect: &Effect| matches!(effect, Effect::Pack { .. });
@@ -50,8 +63,14 @@ impl OutputDisk for Folder {
         Ok(vec![Hash::default(); CHUNKS as usize])
     }
 
-    fn open(&self, _: &Blob, _: u64) -> io::Result<Opened> {
-        Ok(Opened { missing: (0..CHUNKS).collect(), listing_chunks: 1 })
+    fn open(&self, blob: &Blob, _: u64) -> io::Result<Opened> {
+        self.blob.set(blob.id);
+        Ok(Opened {
+            missing: (0..CHUNKS).collect(),
+            listing_chunks: 1,
+            is_tight: !self.is_roomy,
+            has_unread: false,
+        })
     }
 
     fn seal(&self, _: u32) -> io::Result<bool> {
@@ -64,7 +83,7 @@ impl OutputDisk for Folder {
         Ok(())
     }
 
-    fn restore(&self, _: &Blob) -> io::Result<()> {
+    fn restore(&self, _: &Blob) -> io::Result<bool> {
         panic!("nothing has changed")
     }
 
@@ -84,12 +103,21 @@ fn sealing_begins_at_once_but_no_block_is_given_back_before_the_blob_is_committe
     let job = bench.start(OWNER, "echo");
     bench.relay_swallows = true;
     bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
-    folder.serve(&mut bench);
-    assert_eq!((folder.sealed.get(), folder.has_holes.get()), (CHUNKS, false));
+    folder.serve_and_copy(&mut bench);
+    assert_eq!((folder.sealed.get(), folder.has_holes.get()), (CHUNKS - 1, false));
     bench.relay_swallows = false;
     bench.pass(Duration::from_secs(30));
     folder.serve(&mut bench);
     assert!(folder.has_holes.get());
+}
+
+#[test]
+fn a_disk_with_room_keeps_the_files_whole() {
+    let (mut bench, folder) = (Bench::new(), Folder { is_roomy: true, ..Folder::default() });
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
+    folder.serve_and_copy(&mut bench);
+    assert_eq!((folder.sealed.get(), folder.has_holes.get()), (CHUNKS, false));
 }
 
 /// Another copy may have taken over while the blob was stored, and signed an outcome without it.
@@ -98,7 +126,7 @@ fn a_kept_folder_is_pruned_only_after_a_commit_that_follows_its_blob() {
     let (mut bench, folder) = (Bench::new(), Folder::default());
     let job = bench.start(OWNER, "echo");
     bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
-    folder.serve(&mut bench);
+    folder.serve_and_copy(&mut bench);
     assert!(bench.effects.iter().any(|effect| matches!(effect, Effect::Keep(..))));
 
     bench.relay_swallows = true;
@@ -119,7 +147,7 @@ fn an_interrupted_jobs_folder_is_not_kept_with_holes_after_a_restart() {
     let (mut bench, folder) = (Bench::new(), Folder::default());
     let job = bench.start(OWNER, "echo");
     bench.finish_with(job, End::Lost, Output::Folder("out".into()));
-    folder.serve(&mut bench);
+    folder.serve_and_copy(&mut bench);
     assert!(folder.has_holes.get());
 
     bench.salvaged = || Output::Folder("out".into());

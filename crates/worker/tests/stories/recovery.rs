@@ -217,7 +217,7 @@ impl OutputDisk for Folder {
     }
 
     fn open(&self, _: &Blob, _: u64) -> io::Result<Opened> {
-        Ok(Opened { missing: vec![0], listing_chunks: 1 })
+        Ok(Opened { missing: vec![0], listing_chunks: 1, ..Opened::default() })
     }
 
     fn seal(&self, _: u32) -> io::Result<bool> {
@@ -228,8 +228,8 @@ impl OutputDisk for Folder {
         unreachable!("it is small")
     }
 
-    fn restore(&self, _: &Blob) -> io::Result<()> {
-        Ok(())
+    fn restore(&self, _: &Blob) -> io::Result<bool> {
+        Ok(true)
     }
 
     fn prune(&self, _: &Blob) -> io::Result<()> {

@@ -122,7 +122,8 @@ impl World {
         let Some(files) = &self.files else { return };
         let mut strays = opened_blobs(&shelf).unwrap_or_default();
         strays.retain(|(job, blob)| {
-            !live.contains(&blob.id) && files.output(*job, &shelf).restore(blob).is_ok()
+            !live.contains(&blob.id)
+                && files.output(*job, &shelf).restore(blob).is_ok_and(|is_spent| is_spent)
         });
         strays.into_iter().for_each(|(_, blob)| self.call_store(copy, Call::Forget(blob.id)));
     }

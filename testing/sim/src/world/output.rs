@@ -37,6 +37,8 @@ pub struct Outputs {
     open: BTreeMap<JobId, Vec<Blob>>,
     /// The jobs whose folders have given blocks back.
     released: BTreeSet<JobId>,
+    /// No result fits twice. Otherwise that holds for every other one.
+    pub is_tight: bool,
     /// Tasks that have left a trace of their start.
     started: BTreeSet<JobId>,
     custody: Custody,
@@ -292,6 +294,8 @@ impl OutputDisk for JobDisk<'_> {
             Some(rescan(blob, self.shelf).map(|held| Opened {
                 missing: (0..blob.chunks.len() as u32).filter(|it| !held.contains(it)).collect(),
                 listing_chunks: listing_chunks(blob),
+                is_tight: disk.is_tight || self.job.0[0].is_multiple_of(2),
+                has_unread: false,
             }))
         })?
     }
@@ -311,8 +315,8 @@ impl OutputDisk for JobDisk<'_> {
         self.make_holes(chunks)
     }
 
-    fn restore(&self, blob: &Blob) -> io::Result<()> {
-        self.write(|disk| Some(disk.restore(self.job, blob, self.shelf)))?
+    fn restore(&self, blob: &Blob) -> io::Result<bool> {
+        self.write(|disk| Some(disk.restore(self.job, blob, self.shelf)))?.map(|()| true)
     }
 
     fn prune(&self, blob: &Blob) -> io::Result<()> {

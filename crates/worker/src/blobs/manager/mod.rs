@@ -8,6 +8,7 @@ mod fills;
 mod link;
 mod loans;
 mod progress;
+mod results;
 mod upkeep;
 
 pub use event::{Call, Event, Output, Unpack};
@@ -124,6 +125,10 @@ struct Entry {
     missed_at: Option<Duration>,
     /// The most pieces that the present members have had between them.
     most_copied: usize,
+    /// It is a job's result, and no quorum has had all of it yet.
+    is_new_result: bool,
+    /// In the last [`BlobEvent::Copied`].
+    said_copied: u32,
 }
 
 impl Manager {
@@ -189,6 +194,7 @@ impl Manager {
                     let count: usize = held.iter().map(|range| range.len()).sum();
                     self.emit(BlobEvent::Received(id, (count * SLOT_BYTES) as u64));
                 }
+                self.note_damage(id, &held);
                 self.update(id, |entry| (entry.local, entry.has_unread) = (Some(held), has_unread));
             }
             Event::Unreadable(id) => self.update(id, |entry| {
@@ -331,6 +337,7 @@ impl Manager {
                 entry.waiting.retain(|&other| other != purpose);
                 entry.waiting.push(purpose);
                 entry.feeds_job |= matches!(purpose, Purpose::Inputs(_));
+                entry.is_new_result |= matches!(purpose, Purpose::Result(_));
             }),
             None => self.emit(BlobEvent::Lost(purpose)),
         }
@@ -378,6 +385,8 @@ impl Manager {
             is_loading: false,
             missed_at: None,
             most_copied: 0,
+            is_new_result: packing,
+            said_copied: 0,
         };
         self.entries.insert(id, entry);
         self.upkeep.note_new_blob(self.now);
@@ -413,7 +422,7 @@ impl Manager {
         self.returning.remove(&id);
         self.replicator.forget(id, self.now);
         if let Some(entry) = self.entries.get_mut(&id) {
-            (entry.parked, entry.upload) = (true, false);
+            (entry.parked, entry.upload, entry.is_new_result) = (true, false, false);
             entry.waiting.clear();
         }
     }

@@ -22,6 +22,8 @@ const FAILED_STORES: u32 = 5;
 impl Manager {
     /// Does whatever a blob's state now allows.
     pub(super) fn go_on(&mut self, id: BlobId) {
+        self.follow_result(id);
+        let can_regain = !self.chunks_to_regain(id).is_empty();
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.parked) else { return };
         if entry.blob.is_none() || entry.local.is_none() {
             return;
@@ -49,10 +51,6 @@ impl Manager {
         if status.refused && entry.is_input && !entry.waiting.is_empty() {
             self.outputs.push_back(Output::Worker(BlobEvent::Refused(id)));
         }
-        match status.refused && !entry.is_input && !entry.waiting.is_empty() {
-            true => self.refused.insert(id),
-            false => self.refused.remove(&id),
-        };
         if let Some(unsettled) = self.unsettled.as_mut().filter(|_| status.kept) {
             unsettled.remove(&id);
         }
@@ -73,11 +71,13 @@ impl Manager {
             self.returning.insert(id, entry.missing_bytes());
             self.to_repair.insert(id);
         } else if !entry.has_unread
+            && !can_regain
             && (status.all_answered || (status.quorum_answered && patience_over))
         {
             self.give_up(id);
-        } else if patience_over {
-            for purpose in &entry.waiting {
+        } else {
+            self.to_repair.extend(can_regain.then_some(id));
+            for purpose in entry.waiting.iter().filter(|_| patience_over) {
                 if let &Purpose::Result(job) = purpose {
                     self.outputs.push_back(Output::Worker(BlobEvent::Missing(job)));
                 }
@@ -122,7 +122,11 @@ impl Manager {
         }
         // Whole chunks, since their hashes are checked as they pass.
         let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
-        download.want(chunks.filter(|chunk| !covers(held, chunk.clone())).collect(), Vec::new());
+        let mut wanted = self.chunks_to_regain(id);
+        if wanted.is_empty() {
+            wanted.extend(chunks.filter(|chunk| !covers(held, chunk.clone())));
+        }
+        download.want(wanted.into_iter().collect(), Vec::new());
         self.fills.start(id, download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
         if let Some(&client) = self.offers.peek(&id) {
             self.fills.handle(Arrival::Offer(client), |it| it.blob == id, self.now);

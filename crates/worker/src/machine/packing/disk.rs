@@ -11,7 +11,7 @@ pub trait OutputDisk {
     type Error: Into<io::Error> + Display;
 
     /// Lists what fits in an archive, with at most `limit` bytes of contents. `None` if the folder
-    /// is gone.
+    /// is gone. A file with a hole that [`Self::release`] may have made is left out.
     fn survey(&self, limit: u64) -> Result<Option<Survey>, Self::Error>;
 
     /// The hash of each chunk of what was surveyed.
@@ -24,11 +24,12 @@ pub trait OutputDisk {
     /// no longer has the bytes that the blob's hash names.
     fn seal(&self, chunk: u32) -> Result<bool, Self::Error>;
 
-    /// Gives back the blocks of output that these chunks hold.
+    /// Marks the folder as hollow, and gives back the blocks of output that these chunks hold.
     fn release(&self, chunks: Range<u32>) -> Result<(), Self::Error>;
 
-    /// Undoes [`Self::release`] from what the disk has of this blob, and syncs.
-    fn restore(&self, blob: &Blob) -> Result<(), Self::Error>;
+    /// Undoes [`Self::release`] from what the disk has of this blob, and syncs. Returns false if
+    /// the blob may have bytes that it cannot give now.
+    fn restore(&self, blob: &Blob) -> Result<bool, Self::Error>;
 
     /// Deletes the files that this blob holds whole, if this disk has released any of it. Otherwise
     /// it may have been made from another copy of the folder.
@@ -66,7 +67,8 @@ pub(super) enum Done {
     Sealed(u32),
     Changed(u32),
     Released(u32),
-    Restored,
+    /// Whether the blob is of no more use.
+    Restored(bool),
     Pruned,
     SetAside,
 }
@@ -83,7 +85,7 @@ impl DiskOp {
             Self::Release(Sealed(chunks)) => {
                 disk.release(chunks.clone()).map(|()| Done::Released(chunks.end))
             }
-            Self::Restore(blob) => disk.restore(blob).map(|()| Done::Restored),
+            Self::Restore(blob) => disk.restore(blob).map(Done::Restored),
             Self::Prune(Stored(blob)) => disk.prune(blob).map(|()| Done::Pruned),
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };

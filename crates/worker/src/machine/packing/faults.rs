@@ -6,6 +6,7 @@ use super::{
     state::Packing,
 };
 use crate::{
+    blobs::Call,
     machine::{
         Effect, RECHECK, Result, Worker, admission::clip, commits::Step, gate::Obstacle,
         scheduler::Stage,
@@ -21,6 +22,9 @@ use std::{io, mem};
 
 /// Output that has changed this often may never hold still for two passes, and is kept instead.
 const MAX_CHANGES: u32 = 3;
+/// A disk that needs one blob sealed more often than this is failing.
+pub const MAX_OPENINGS: u32 = 3;
+const UNREADABLE: &str = "the worker's disk cannot read what was sealed on it";
 
 impl<D: Disk> Worker<D> {
     /// A user need not wait for a fault to pass. The output is then kept instead of delivered.
@@ -31,7 +35,7 @@ impl<D: Disk> Worker<D> {
         let packer = self.packer(job);
         packer.given_up = true;
         match &mut packer.state {
-            Packing::Sealing(sealing) => sealing.abandoned = true,
+            Packing::Sealing(_) => self.go_on_sealing(job, |it| it.abandoned = true),
             Packing::Mirroring => self.restore(job),
             _ => {}
         }
@@ -40,7 +44,7 @@ impl<D: Disk> Worker<D> {
 
     pub(in crate::machine) fn recheck_packing(&mut self) -> Result {
         let is_due = |packer: &Packer| {
-            matches!(packer.state, Packing::Salvaging { failed: true })
+            matches!(packer.state, Packing::Salvaging { failed: true } | Packing::Sealing(_))
                 || !packer.failed.is_empty()
                 || !packer.exit_recorded && self.now.tick >= packer.began + RECHECK
         };
@@ -59,8 +63,11 @@ impl<D: Disk> Worker<D> {
                 *failed = false;
                 self.effects.push_back(Effect::Salvage(job));
             }
+            // It may be waiting for room.
+            Packing::Sealing(it) if it.abandoned || failed.is_empty() => {
+                self.go_on_sealing(job, |_| {})
+            }
             _ if failed.is_empty() => {}
-            Packing::Sealing(sealing) if sealing.abandoned => self.go_on_sealing(job, |_| {}),
             state => {
                 let failed = mem::take(failed);
                 match (state, *given_up) {
@@ -79,13 +86,19 @@ impl<D: Disk> Worker<D> {
         let packer = self.packer(job);
         packer.failed.push(op);
         if packer.sealing().is_some() {
-            self.go_on_sealing(job, |sealing| sealing.in_place |= sealrun_storage::is_full(error));
+            self.go_on_sealing(job, |sealing| sealing.is_tight |= sealrun_storage::is_full(error));
         }
         // Its user has asked already, while the task ran, and room may never come.
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
             self.cancel_packing(job)?;
         }
         self.record_exit(job)
+    }
+
+    pub(super) fn open_later(&mut self, job: JobId, open: DiskOp) {
+        self.note_fault(job, &io::Error::other(UNREADABLE));
+        self.packer(job).state = Packing::Opening;
+        self.packer(job).failed.push(open);
     }
 
     pub(super) fn note_fault(&mut self, job: JobId, error: &io::Error) {
@@ -99,17 +112,23 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// The folder has all that is left of the output again, and the blob is of no more use.
-    pub(super) fn restored(&mut self, job: JobId) -> Result {
+    /// The folder has all that can be read of the output again. Unless the blob `is_spent`, only a
+    /// cancel ends the tries, and each later start makes another.
+    pub(super) fn restored(&mut self, job: JobId, is_spent: bool) -> Result {
+        if !is_spent && !self.packer(job).given_up {
+            let again = DiskOp::Restore(self.blob(job));
+            return self.wait_out(job, again, &io::Error::other(UNREADABLE));
+        }
         let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
-        packer.inherited = false;
+        (packer.inherited, packer.copied, packer.openings) = (false, 0, 0);
         let kept = outcome.kept.or((packer.changes >= MAX_CHANGES).then_some(Kept::LeftOut));
         let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
-        self.after_commit(Step::Effect(Effect::Forget(blob)));
+        let leave = if is_spent { Effect::Forget(blob) } else { Effect::Blobs(Call::Park(blob)) };
+        self.after_commit(Step::Effect(leave));
         match self.packers[&job] {
             Packer { given_up: true, .. } => self.keep_instead(job),
             Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! Only bytes that have a blob's hashes are sealed under its key, and the files give no block back
-//! until both are committed. So any start, of any copy of the worker, can go on under that key.
+//! until both are committed and a quorum has those bytes. So any start, of any copy of the worker,
+//! can go on under that key.
 //! A disk operation that fails is tried again for as long as it takes.
 
 mod disk;
@@ -34,11 +35,12 @@ use crate::{
     state::record::Record,
 };
 use disk::Done;
+use faults::MAX_OPENINGS;
 use notes::{LOST, TOO_LARGE, interrupted, mention_kept};
 use sealing::Sealing;
 use sealrun_archive as archive;
 use sealrun_protocol::{
-    Hash, JobId, Now, Secret,
+    BlobId, Hash, JobId, Now, Secret,
     blob::id_of as blob_id,
     codec,
     job::{Blob, Kept, Outcome, Payload, State},
@@ -74,7 +76,10 @@ impl<D: Disk> Worker<D> {
             Err(error) => return self.wait_out(job, op, &error),
         };
         // A fault in a later step would otherwise be hidden at each new survey.
-        if packer.failed.is_empty() && !matches!(done, Done::Surveyed(_)) {
+        if packer.failed.is_empty()
+            && packer.openings <= MAX_OPENINGS
+            && !matches!(done, Done::Surveyed(_))
+        {
             self.scheduler.job_mut(job).waiting = None;
         }
         self.note_progress();
@@ -90,8 +95,9 @@ impl<D: Disk> Worker<D> {
             }
             Done::Opened(opened) => {
                 let blob = self.blob(job);
-                let sealing = Sealing::new(&blob, opened);
-                self.packer(job).state = Packing::Sealing(sealing);
+                let packer = self.packer(job);
+                packer.is_tentative |= opened.has_unread;
+                packer.state = Packing::Sealing(Sealing::new(&blob, opened));
                 if let preview @ Some(_) = self.preview(job) {
                     let progress = WorkerMessage::Progress(job, Progress::Storing, preview);
                     self.sessions.send_to_watchers(job, &progress);
@@ -104,7 +110,7 @@ impl<D: Disk> Worker<D> {
                 tracing::warn!(%job, chunk, "its output is not what it was when the task exited");
                 self.go_on_sealing(job, |it| it.handle_changed(chunk));
             }
-            Done::Restored => self.restored(job)?,
+            Done::Restored(is_spent) => self.restored(job, is_spent)?,
             Done::Pruned => self.set_aside(job),
             Done::SetAside => self.finish(job, self.outcome_so_far(job).clone())?,
         }
@@ -181,6 +187,24 @@ impl<D: Disk> Worker<D> {
         if packer.is_mirroring() && packer.incomplete != Some(blob) {
             packer.is_tentative = true;
             self.open_blob(job);
+        }
+    }
+
+    /// A quorum of the mirrors has this many of a blob's first chunks.
+    pub(super) fn blob_copied(&mut self, blob: BlobId, chunks: u32) {
+        self.hear_of_blob(blob, |packer| packer.copied = chunks);
+    }
+
+    pub(super) fn blob_damaged(&mut self, blob: BlobId) {
+        self.hear_of_blob(blob, |packer| packer.is_damaged = true);
+    }
+
+    fn hear_of_blob(&mut self, blob: BlobId, change: impl FnOnce(&mut Packer)) {
+        let has_it = |job: &&JobId| self.scheduler[*job].result_blob() == Some(blob);
+        let Some(&job) = self.packers.keys().find(has_it) else { return };
+        change(self.packer(job));
+        if self.packer(job).sealing().is_some() {
+            self.go_on_sealing(job, |_| {});
         }
     }
 
@@ -304,12 +328,18 @@ impl<D: Disk> Worker<D> {
 
     fn open_blob(&mut self, job: JobId) {
         let open = DiskOp::Open { blob: self.blob(job), limit: self.limit(job) };
-        self.enter(job, Packing::Opening, open);
+        let packer = self.packer(job);
+        (packer.openings, packer.is_damaged) = (packer.openings + 1, false);
+        match packer.openings > MAX_OPENINGS {
+            true => self.open_later(job, open),
+            false => self.enter(job, Packing::Opening, open),
+        }
     }
 
     fn go_on_sealing(&mut self, job: JobId, change: impl FnOnce(&mut Sealing)) {
         change(self.packer(job).sealing().expect("only sealing has such disk operations"));
-        while let Some(op) = self.packer(job).sealing().and_then(Sealing::poll_op) {
+        let (copied, room) = (self.packer(job).copied, self.room_left().disk);
+        while let Some(op) = self.packer(job).sealing().and_then(|it| it.poll_op(copied, room)) {
             let is_release = matches!(op, DiskOp::Release(_));
             // A later start knows only the committed blob, and needs it to make sense of holes.
             match is_release && !mem::replace(&mut self.packer(job).may_have_holes, true) {
@@ -317,12 +347,14 @@ impl<D: Disk> Worker<D> {
                 false => self.assign(job, op),
             }
         }
-        let Packer { state: Packing::Sealing(sealing), failed, .. } = self.packer(job) else {
+        let Packer { state: Packing::Sealing(sealing), failed, is_damaged, .. } = self.packer(job)
+        else {
             unreachable!("it is still sealing")
         };
         // Each failed operation still counts as under way.
         match (sealing.abandoned, sealing.under_way()) {
-            (false, 0) => self.mirror(job),
+            // No quorum will report a piece that this disk has lost. The blob store looks for it.
+            (false, 0) if sealing.is_complete() || *is_damaged => self.mirror(job),
             (true, under_way) if under_way == failed.len() => {
                 failed.clear();
                 self.abandon_sealing(job);

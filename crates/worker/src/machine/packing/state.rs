@@ -21,6 +21,12 @@ pub struct Packer {
     pub(super) is_tentative: bool,
     /// The blob that such a try has failed to complete.
     pub(super) incomplete: Option<BlobId>,
+    /// How many of its blob's first chunks a quorum of the mirrors has.
+    pub(super) copied: u32,
+    /// The disk has lost a piece of its blob since that was opened.
+    pub(super) is_damaged: bool,
+    /// How often its blob has been opened.
+    pub(super) openings: u32,
     /// How often its output has changed under a blob.
     pub(super) changes: u32,
     /// Its user cancelled it during a fault.
@@ -59,6 +65,9 @@ impl Packer {
             inherited: false,
             is_tentative: false,
             incomplete: None,
+            copied: 0,
+            is_damaged: false,
+            openings: 0,
             changes: 0,
             given_up: false,
         }

@@ -2,18 +2,19 @@
 
 use super::{HOUR, WORKER, witnesses::SECOND};
 use crate::{
-    Violation,
-    story::Story,
+    Promise, Violation,
+    story::{Story, questions::require},
     world::{Site, Sizes, Stop},
 };
 use sealrun_protocol::{
     JobId,
+    job::State,
     message::{ClientMessage, Stream},
 };
 
 /// Two chunks, and enough to be sealed in place.
 const MEDIUM: u32 = 33;
-const LARGE: u32 = 161;
+const LARGE: u32 = 353;
 
 #[test]
 fn a_job_whose_folder_was_restored_under_it_does_not_succeed() -> Result<(), Violation> {
@@ -45,6 +46,24 @@ fn no_hole_is_made_before_the_listing_is_sealed() -> Result<(), Violation> {
         let (mut story, _, job) = Story::with_a_job_of(seed, LARGE)?;
         story.world[WORKER].io_errors_until = story.world.now + 10 * SECOND;
         story.step_until_it_has_holes(job)?;
+    }
+    Ok(())
+}
+
+/// The restore takes the sealed copy, so only the mirrors have the bytes of the holes.
+#[test]
+fn a_hollow_folder_outlasts_a_restore_of_the_workers() -> Result<(), Violation> {
+    for seed in 0..6 {
+        let (mut story, mut backup, job) = Story::with_a_job_of(seed, LARGE)?;
+        story.step_until_it_has_holes(job)?;
+        let world = &mut story.world;
+        world.stop(WORKER, Stop::Kill);
+        backup.outputs = world.copies[0].as_ref().expect("the only one").site.outputs.clone();
+        world.restore_in_place(0, backup);
+        story.calm()?;
+        let is_whole =
+            story.world.checker.outcome(job).is_some_and(|it| it.state != State::Interrupted);
+        require(is_whole, Promise::P6, "a restore of the worker's folder cost a finished run")?;
     }
     Ok(())
 }
@@ -107,6 +126,7 @@ impl Story {
         let mut story = Self::settled(seed)?;
         let (draft, world) = (story.draft("slow"), &mut story.world);
         world.supervisors_survive_percent = 100;
+        world.copies[0].as_mut().expect("the only one").site.outputs.is_tight = true;
         let backup = world.copies[0].as_ref().expect("the only one").site.copy();
         world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
         let job = world.submit(0, vec![draft])[0];
