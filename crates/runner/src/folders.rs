@@ -25,10 +25,10 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use sealrun_protocol::{Hash, JobId, message::Stream};
+use sealrun_protocol::{Address, Hash, JobId, message::Stream};
 
 use crate::collect::{self, Collection, Scratch};
 use crate::slot::JobFiles;
@@ -107,9 +107,13 @@ impl Folders {
         self.name.join(path)
     }
 
+    pub fn worker(&self) -> Option<Address> {
+        crate::run_folder::worker_of(&self.root)
+    }
+
     /// The mark of its shims and their tasks.
     pub fn mark(&self) -> os::FolderMark {
-        os::FolderMark::of(&self.name.join(SLOTS))
+        os::FolderMark::of(&self.name.join(SLOTS), self.worker())
     }
 
     pub fn slot(&self, slot: u16) -> PathBuf {
@@ -157,9 +161,9 @@ impl Folders {
         Ok(names.iter().filter_map(|name| Some(name.to_str()?.into())).collect())
     }
 
-    /// Where a job's folder is put together when it comes from another copy of the runner's.
-    pub fn incoming(&self, job: JobId) -> PathBuf {
-        self.root.join(format!("incoming/{job}"))
+    /// Where `target` is put together when it comes from another run folder.
+    pub fn incoming(&self, target: &Path) -> PathBuf {
+        self.root.join("incoming").join(target.file_name().unwrap_or_default())
     }
 
     pub fn kept_scratch(&self, job: JobId) -> PathBuf {
@@ -353,6 +357,12 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Links and mounts give a folder several names.
+pub fn is_same(one: &Path, other: &Path) -> bool {
+    let id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    one == other || id(one).is_some_and(|it| Some(it) == id(other))
 }
 
 /// A missing folder holds none.

@@ -1,119 +1,126 @@
-//! Bringing what one run folder holds into another. It replaces nothing, so it can be repeated.
+//! Bringing all that one run folder holds into another. It can be repeated.
 
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeSet;
 use std::path::Path;
+use std::{fs, io};
 
-use crate::folders::{self, ADOPTED, Folders, HANDOVERS, NAMES, SLOTS};
+use crate::adoption::is_running_in;
+use crate::copies::{Mode, Transfer, exits_in};
+use crate::folders::{self, ADOPTED, Folders, HANDOVERS, NAMES, SLOTS, if_present};
 use crate::os;
 use crate::run_folder::MARKER;
+use crate::shim::Counter;
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Mode {
-    /// No shim works in the former folder, and no other worker's folder names it.
-    Move,
-    /// The former folder stays as it is. Adoption fetches what its shims have yet to finish.
-    Copy,
-}
+struct Import<'a>(Transfer<'a>);
 
-struct Import {
-    from: Folders,
-    to: Folders,
-    mode: Mode,
-}
-
-pub fn import(from: &Path, to: &Path, mode: Mode) -> io::Result<()> {
-    let import = Import { from: Folders::create(from)?, to: Folders::create(to)?, mode };
-    import.bring_all()?;
+/// With `leaves_kept`, the folder `left` stays where it is.
+pub fn import(from: &Path, to: &Path, mode: Mode, leaves_kept: bool) -> io::Result<()> {
+    let (from, to) = (&Folders::create(from)?, &Folders::create(to)?);
+    let import = Import(Transfer { from, to, mode });
+    import.bring_jobs()?;
+    if !leaves_kept {
+        import.bring_each("left".as_ref(), Import::bring_output)?;
+    }
     if mode == Mode::Move {
         import.remove_if_empty()?;
     }
     Ok(())
 }
 
-impl Import {
-    fn bring_all(&self) -> io::Result<()> {
-        let Self { from, to, mode } = self;
+impl Import<'_> {
+    fn bring_jobs(&self) -> io::Result<()> {
+        let Transfer { from, to, mode } = self.0;
         for list in [NAMES, ADOPTED] {
             from.noted(list).iter().rev().for_each(|item| _ = to.note(list, item));
         }
-        to.note(NAMES, from.name.as_os_str().as_bytes());
-        // Beside an older copy of its job's output, a handover would keep the whole from being fetched.
-        if *mode == Mode::Move || to.jobs().is_empty() {
-            self.bring_each(HANDOVERS.as_ref())?;
-        }
+        to.note(NAMES, from.name.as_os_str().as_encoded_bytes());
+        from.slots()?.into_iter().try_for_each(|slot| self.drop_copied_counter(slot))?;
+        // These come first, so that what each vouches for is complete by the time that it is read.
+        self.bring_each(HANDOVERS.as_ref(), Self::bring_record)?;
         for slot in from.slots()? {
-            if *mode == Mode::Move {
+            if mode == Mode::Move {
                 from.upgrade(slot)?;
             }
-            self.bring(&from.counter(slot), &to.counter(slot))?;
+            self.bring_record(&from.counter(slot), &to.counter(slot))?;
             folders::make_dir(&to.slot(slot))?;
-            self.bring_each(&Path::new(SLOTS).join(slot.to_string()))?;
+            os::unlock(&from.slot(slot));
         }
-        ["inputs", "jobs", "left"].iter().try_for_each(|part| self.bring_each(part.as_ref()))
+        let (exits, jobs) = (exits_in(to)?, BTreeSet::from_iter([from.jobs(), to.jobs()].concat()));
+        for &job in &jobs {
+            if !is_running_in(to, job)? && !is_running_in(from, job)? {
+                self.0.bring_job(job, &exits)?;
+            }
+            for record in [Folders::started, Folders::stop] {
+                self.bring_record(&record(from, job), &record(to, job))?;
+            }
+        }
+        let is_done = |it: &Path| jobs.iter().any(|&job| it.ends_with(folders::short_name(job)));
+        for slot in from.slots()? {
+            self.bring_each(&Path::new(SLOTS).join(slot.to_string()), |this, from, to| {
+                if is_done(from) { Ok(()) } else { this.bring_output(from, to) }
+            })?;
+        }
+        self.bring_each("inputs".as_ref(), Self::bring_record)
     }
 
-    fn bring_each(&self, part: &Path) -> io::Result<()> {
-        let (from, to) = (self.from.full_name(part), self.to.full_name(part));
-        os::unlock(&from);
-        for name in folders::names_in(&from)? {
-            folders::make_dir(&to)?;
-            self.bring(&from.join(&name), &to.join(name))?;
+    /// A copy that was made during a run has its counter open, which would pass for a restore.
+    fn drop_copied_counter(&self, slot: u16) -> io::Result<()> {
+        let Transfer { from, to, .. } = self.0;
+        if let Some(supervisor) = Counter::left_open_by(to, slot)?
+            && from.handover(&format!("{supervisor}.{slot}.last")).try_exists()?
+        {
+            fs::remove_file(to.counter(slot))?;
         }
         Ok(())
     }
 
-    fn bring(&self, from: &Path, to: &Path) -> io::Result<()> {
-        let look = |path| folders::if_present(fs::symlink_metadata(path));
-        let (Some(found), None) = (look(from)?, look(to)?) else { return Ok(()) };
-        if self.mode == Mode::Move {
-            os::unlock(from);
-            match fs::rename(from, to) {
-                Err(error) if error.kind() == ErrorKind::CrossesDevices => {}
-                // A service of another account made it, and it is in no result.
-                Err(error) if found.uid() != os::account() && folders::is_lasting(&error) => {
-                    tracing::warn!(?from, %error, "this stays where it is");
-                    return Ok(());
-                }
-                moved => return moved.and_then(|()| sealrun_storage::sync_name(to)),
-            }
+    fn bring_each(
+        &self,
+        part: &Path,
+        bring: impl Fn(&Self, &Path, &Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (from, to) = (self.0.from.full_name(part), self.0.to.full_name(part));
+        os::unlock(&from);
+        folders::names_in(&from)?
+            .iter()
+            .try_for_each(|name| bring(self, &from.join(name), &to.join(name)))
+    }
+
+    fn bring_output(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.bring(from, to)
+    }
+
+    /// For what holds no output, so that either copy will do.
+    fn bring_record(&self, from: &Path, to: &Path) -> io::Result<()> {
+        if if_present(to.symlink_metadata())?.is_none() {
+            return self.0.bring(from, to);
         }
-        let draft = self.to.full_name("importing".as_ref());
-        os::remove_tree(&draft)?;
-        let is_whole = if found.is_dir() {
-            let is_whole = os::copy_readable(from, &draft)?;
-            os::sync_tree(&draft).map(|()| is_whole)?
-        } else if found.is_file() && folders::if_present(fs::copy(from, &draft))?.is_some() {
-            fs::File::open(&draft)?.sync_all().map(|()| true)?
-        } else {
-            return Ok(());
-        };
-        fs::rename(draft, to)?;
-        sealrun_storage::sync_name(to)?;
-        if self.mode == Mode::Move && (!is_whole || os::remove_tree(from).is_err()) {
-            tracing::warn!(?from, "not all of this could be moved, so it stays there too");
+        if self.0.mode == Mode::Move {
+            let _ = os::remove_tree(from);
         }
         Ok(())
     }
 
     /// Deletes the former folder's bookkeeping, and its folders if that leaves them empty.
     fn remove_if_empty(&self) -> io::Result<()> {
-        let from = &self.from;
+        let from = self.0.from;
         for slot in from.slots()? {
             [from.lock(slot), from.counter(slot)].iter().for_each(|it| _ = fs::remove_file(it));
             // Release 0.3.0 kept a link to the slot there.
             let _ = fs::remove_file(from.slot(slot).with_extension("d"));
             let _ = fs::remove_dir(from.slot(slot));
         }
-        for name in [NAMES, ADOPTED, folders::SUPERVISORS, MARKER] {
+        for name in [NAMES, ADOPTED, folders::SUPERVISORS] {
             let _ = fs::remove_file(from.name.join(name));
         }
         for name in folders::names_in(&from.name)? {
             let _ = fs::remove_dir(from.name.join(name));
         }
-        let _ = fs::remove_dir(&from.name);
+        // By its marker, `kept`, `retire` and later starts find what is left.
+        if folders::names_in(&from.name)?.iter().all(|name| name == Path::new(MARKER)) {
+            let _ = fs::remove_file(from.name.join(MARKER));
+            let _ = fs::remove_dir(&from.name);
+        }
         Ok(())
     }
 }

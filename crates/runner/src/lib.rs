@@ -15,6 +15,7 @@
 mod adoption;
 mod claims;
 mod collect;
+mod copies;
 mod folders;
 mod handover;
 mod import;
@@ -41,7 +42,7 @@ use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{kill_tasks_in, results_in, shims_in};
 pub use os::{Siblings, failed_write, most_slots, remove_tree};
-pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of};
+pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of, run_folders_of};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
 pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};

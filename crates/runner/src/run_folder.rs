@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 use sealrun_protocol::Address;
 use sealrun_storage::{is_unfinished, replace_file};
 
-use crate::folders::{self, Folders, if_present};
-use crate::import::{self, Mode};
+use crate::copies::Mode;
+use crate::folders::{self, Folders, SLOTS, if_present, is_same};
+use crate::import::import;
 use crate::{os, shims_in};
 
 /// In the worker's folder: its run folder's path, from there.
@@ -31,6 +32,22 @@ pub fn run_folder_of(dir: &Path) -> io::Result<PathBuf> {
     Ok(if serves_another(&last, dir)? { dir.join(INSIDE) } else { last })
 }
 
+/// Every run folder in which the worker in `dir` may have output, [the last](run_folder_of) first.
+pub fn run_folders_of(dir: &Path, worker: Option<Address>) -> io::Result<Vec<PathBuf>> {
+    let mut all = vec![run_folder_of(dir)?];
+    let beside = worker.map(|it| found_beside(&dir.canonicalize()?, it)).transpose()?;
+    for found in [dir.join(INSIDE)].into_iter().chain(beside.into_iter().flatten()) {
+        if !all.iter().any(|it| is_same(it, &found)) && !serves_another(&found, dir)? {
+            all.push(found);
+        }
+    }
+    Ok(all)
+}
+
+pub(crate) fn worker_of(run_folder: &Path) -> Option<Address> {
+    Some(marker(run_folder).ok()??.0)
+}
+
 /// Where the run folder `last` is now, if it was moved or copied together with the worker's folder.
 fn taken_along(last: &Path, dir: &Path) -> io::Result<Option<PathBuf>> {
     let Some(dir) = if_present(dir.canonicalize())? else { return Ok(None) };
@@ -40,8 +57,8 @@ fn taken_along(last: &Path, dir: &Path) -> io::Result<Option<PathBuf>> {
     Ok(owner.is_some_and(|it| it.parent() == last.parent()).then_some(beside))
 }
 
-/// Chooses the run folder for a worker that is starting in `dir`, and brings into it what the last
-/// one holds. After an error nothing is lost, and another call carries on.
+/// Chooses the run folder for a worker that is starting in `dir`, and brings into it what its former
+/// ones hold. After an error nothing is lost, and another call carries on.
 pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     let dir = &dir.canonicalize()?;
     let (last, inside) = (named_by(dir)?, dir.join(INSIDE));
@@ -49,11 +66,17 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
         let (why, pointer) = (cannot_take(&last, error), dir.join(POINTER));
         io::Error::other(format!("{why}, or delete {} to go without it", pointer.display()))
     };
-    let exists = match last == inside {
-        true => last.try_exists()?,
-        false => marker(&last).map_err(explain)?.is_some_and(|it| it.0 == worker.to_string()),
+    let mode = mode_for(&last, dir).map_err(explain)?;
+    let exists = match marker(&last).map_err(explain)? {
+        _ if last == inside => last.try_exists()?,
+        Some((named, _)) => named == worker,
+        None if !has_run_jobs(&last) => false,
+        None if mode == Mode::Move && is_trusted(&last, dir)? => {
+            tracing::warn!("mending {}, which is missing or damaged", last.join(MARKER).display());
+            write_marker(&last, dir, worker).map(|()| true)?
+        }
+        None => return Err(explain(io::Error::other(format!("its file {MARKER} is damaged")))),
     };
-    let mode = mode_for(&last, dir)?;
     let chosen = if exists && mode == Mode::Move && shims_in(&last)? > 0 {
         // Running tasks keep the paths that they were given.
         last.clone()
@@ -67,16 +90,18 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
         tracing::warn!(
             "jobs run inside the worker's folder until its next start, so restoring or moving that folder would interrupt them"
         );
+        // It only tells this worker's processes from those of another container.
+        let _ = folders::make_dir(&inside).and_then(|()| write_marker(&inside, dir, worker));
     } else {
         write_marker(&chosen, dir, worker)?;
     }
-    if !exists {
-        bring_unnamed(dir, &chosen, worker)?;
+    if exists && !is_same(&last, &chosen) {
+        // No rename leaves a mount, and the disk need not have room for a copy.
+        let leaves_kept = last == inside && is_mounted_apart(&chosen, dir)?;
+        import(&last, &chosen, mode, leaves_kept).map_err(explain)?;
     }
+    bring_unnamed(dir, &chosen, worker, !exists)?;
     if chosen != last {
-        if exists {
-            import::import(&last, &chosen, mode).map_err(explain)?;
-        }
         let path = chosen.strip_prefix(dir).unwrap_or(&chosen);
         replace_file(&dir.join(POINTER), path.as_os_str().as_bytes())?;
     }
@@ -89,27 +114,68 @@ pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     let (inside, dir) = (dir.join(INSIDE), &dir.canonicalize()?);
     match name_beside(dir, worker).and_then(|it| marker(&it)) {
         Ok(Some(_)) => prepare_run_folder(dir, worker),
-        _ => bring_unnamed(dir, &inside, worker).map(|()| inside),
+        _ => bring_unnamed(dir, &inside, worker, true).map(|()| inside),
     }
 }
 
-/// For a worker that has lost track of its run folder, which may lie beside it under a former name.
-/// One in which shims work is left to adoption, which finds it through them.
-fn bring_unnamed(dir: &Path, to: &Path, worker: Address) -> io::Result<()> {
-    // A folder that cannot be read is another account's.
-    let names = dir.parent().and_then(|it| folders::names_in(it).ok()).unwrap_or_default();
-    let address = worker.to_string();
-    for found in
-        names.iter().filter(|it| has_run_folder_name(it)).map(|name| dir.with_file_name(name))
-    {
-        let is_its_own = matches!(marker(&found), Ok(Some((named, _))) if named == address);
-        if is_its_own && found != to && is_trusted(&found, dir)? && shims_in(&found)? == 0 {
-            import::import(&found, to, mode_for(&found, dir)?).map_err(|error| {
+/// A restore can make a worker lose track of a run folder, which then lies beside it under a former
+/// name. One in which shims work is left to adoption, which finds it through them.
+fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::Result<()> {
+    for found in found_beside(dir, worker)? {
+        let mode = mode_for(&found, dir)?;
+        if !is_same(&found, to) && (may_copy || mode == Mode::Move) && shims_in(&found)? == 0 {
+            import(&found, to, mode, false).map_err(|error| {
                 io::Error::other(format!("{}, or move it away", cannot_take(&found, error)))
             })?;
         }
     }
     Ok(())
+}
+
+fn found_beside(dir: &Path, worker: Address) -> io::Result<Vec<PathBuf>> {
+    let mut own = Vec::new();
+    for found in neighbours(dir).filter(|it| has_run_folder_name(it)) {
+        let is_its_own = match marker(&found) {
+            Ok(Some((named, _))) => named == worker,
+            Ok(None) => found.with_extension("") == dir && has_run_jobs(&found),
+            // It is another account's.
+            Err(_) => false,
+        };
+        if is_its_own && is_trusted(&found, dir)? {
+            own.push(found);
+        }
+    }
+    Ok(own)
+}
+
+/// A parent that cannot be read is another account's.
+fn neighbours(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let names = dir.parent().and_then(|it| folders::names_in(it).ok()).unwrap_or_default();
+    names.into_iter().map(|name| dir.with_file_name(name)).filter(move |it| it != dir)
+}
+
+fn has_run_jobs(run_folder: &Path) -> bool {
+    [SLOTS, "jobs", "inputs"].iter().all(|part| run_folder.join(part).is_dir())
+}
+
+fn is_mounted_apart(run_folder: &Path, dir: &Path) -> io::Result<bool> {
+    Ok(os::is_mount_point(run_folder)? || os::is_mount_point(dir)?)
+}
+
+/// The sandboxes of 0.4.0 and earlier hide only workers' own folders. Those releases wrote no marker.
+fn check_neighbours(dir: &Path) -> io::Result<()> {
+    let is_old = |jobs: &PathBuf| {
+        matches!(marker(jobs), Ok(None)) && shims_in(jobs).is_ok_and(|shims| shims > 0)
+    };
+    let shares = os::shares()?;
+    let is_local = |it: &PathBuf| !shares.contains(it) && !it.is_symlink();
+    match neighbours(dir).filter(is_local).map(|it| it.join(INSIDE)).find(is_old) {
+        Some(jobs) => Err(io::Error::other(format!(
+            "the tasks that an earlier release runs in {} could read it",
+            jobs.display()
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Whether it is named like a run folder, and holds at most a marker or a draft of one.
@@ -164,8 +230,14 @@ fn make_beside(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     if !is_on_same_disk {
         return Err(io::Error::other("it would not be on the worker's own disk"));
     }
+    if marker(&path)?.is_none() {
+        check_neighbours(dir)?;
+    }
     sealrun_storage::create_private_dir(&path)?;
-    fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+    // To a shim, a needless change can look like a rename.
+    if path.metadata()?.mode() & 0o7777 != 0o700 {
+        fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+    }
     write_marker(&path, dir, worker)?;
     Folders::create(&path).map(|_| path)
 }
@@ -178,16 +250,22 @@ fn is_available(path: &Path, dir: &Path, worker: Address) -> io::Result<bool> {
         return Ok(false);
     }
     Ok(match marker(path)? {
-        Some((address, _)) => address == worker.to_string() && !serves_another(path, dir)?,
+        Some((address, _)) => address == worker && !serves_another(path, dir)?,
         None => folders::names_in(path)?.is_empty(),
     })
 }
 
 /// Whether another worker's folder than `dir` still has this run folder, as the original of a copy does.
 fn serves_another(run_folder: &Path, dir: &Path) -> io::Result<bool> {
-    let Some((_, other)) = marker(run_folder)? else { return Ok(false) };
-    let Some(other) = if_present(other.canonicalize())? else { return Ok(false) };
-    Ok(other != dir.canonicalize()? && named_by(&other)? == run_folder)
+    // The marker's path has no checksum, so the folder's own name is tried too.
+    let named = marker(run_folder)?.map(|(_, other)| other);
+    let namesake = has_run_folder_name(run_folder).then(|| run_folder.with_extension(""));
+    for other in named.into_iter().chain(namesake) {
+        if !is_same(&other, dir) && is_same(&named_by(&other)?, run_folder) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn named_by(dir: &Path) -> io::Result<PathBuf> {
@@ -195,15 +273,17 @@ fn named_by(dir: &Path) -> io::Result<PathBuf> {
     Ok(dir.join(OsStr::from_bytes(path.as_deref().unwrap_or(INSIDE.as_bytes()))))
 }
 
-fn marker(run_folder: &Path) -> io::Result<Option<(String, PathBuf)>> {
-    let bytes = read(&run_folder.join(MARKER))?.unwrap_or_default();
+/// `None` if it is missing or damaged.
+fn marker(run_folder: &Path) -> io::Result<Option<(Address, PathBuf)>> {
+    let bytes = read(&run_folder.join(MARKER))?.filter(|it| !it.contains(&0)).unwrap_or_default();
     let mut lines = bytes.splitn(2, |&byte| byte == b'\n').map(OsStr::from_bytes);
-    Ok(lines.next().zip(lines.next()).map(|(who, dir)| (who.to_string_lossy().into(), dir.into())))
+    let worker = lines.next().and_then(|it| it.to_str()?.parse().ok());
+    Ok(worker.zip(lines.next().map(PathBuf::from)))
 }
 
 /// A worker must start on a full disk, so a marker that is right is left alone.
 fn write_marker(run_folder: &Path, dir: &Path, worker: Address) -> io::Result<()> {
-    if marker(run_folder)? == Some((worker.to_string(), dir.into())) {
+    if marker(run_folder)? == Some((worker, dir.into())) {
         return Ok(());
     }
     let bytes = [format!("{worker}\n").as_bytes(), dir.as_os_str().as_bytes()].concat();

@@ -151,12 +151,13 @@ impl Runner {
     }
 
     /// Where output must be set aside if no rename can take it into the worker's folder, which is
-    /// `dir`. systemd mounts each of a service's folders by itself.
+    /// `dir`. That may have been renamed, and systemd mounts each of a service's folders by itself.
     pub fn own_place_to_keep(&self, dir: &Path) -> Option<PathBuf> {
         let folders = &self.0.folders;
         let is_mounted = |it: &Path| os::is_mount_point(it).unwrap_or(true);
-        let is_apart =
-            is_mounted(&folders.name) || !folders.name.starts_with(dir) && is_mounted(dir);
+        let is_apart = !dir.exists()
+            || is_mounted(&folders.name)
+            || !folders.name.starts_with(dir) && is_mounted(dir);
         is_apart.then(|| folders.left())
     }
 

@@ -31,6 +31,8 @@ const EXIT_POLL: Duration = Duration::from_millis(2);
 
 pub struct Supervisor {
     setup: Setup,
+    /// Taken at the start, since the folder may be deleted.
+    mark: os::FolderMark,
     queue: Arc<SharedQueue>,
     /// The shims' end of the queue, and their table of claims.
     offers: Channel,
@@ -54,6 +56,8 @@ struct ShimHandle {
     trouble: Option<String>,
     /// Whether that is a shortage.
     may_pass: bool,
+    /// It may be waiting for room for output that only it has.
+    may_hold_output: bool,
 }
 
 impl Supervisor {
@@ -65,6 +69,7 @@ impl Supervisor {
         let queue = Arc::new(SharedQueue::new(ours, table, slots, host)?);
         let buffer = vec![0; MAX_MESSAGE_BYTES];
         let mut this = Self {
+            mark: Folders::at(setup.dir.clone()).mark(),
             setup,
             queue,
             offers,
@@ -134,7 +139,9 @@ impl Supervisor {
         let has_news = ready.contains(&true);
         if has_news {
             self.heard_at = now;
-        } else if self.shims.len() > WARM_SHIMS && now >= self.heard_at + RETIRE_AFTER {
+        } else if self.shims.iter().skip(WARM_SHIMS).any(|it| !it.may_hold_output)
+            && now >= self.heard_at + RETIRE_AFTER
+        {
             return self.retire_spare_shims();
         }
         if ready.pop() == Some(true) {
@@ -167,7 +174,10 @@ impl Supervisor {
                     .into_iter()
                     .for_each(|callback| callback(job, why.clone())),
                 Ok(Report::Running(job, programs)) => self.queue.tell_of_run(job, programs),
-                Ok(Report::Done(ticket, done)) => self.queue.with(|q| q.finish(ticket, done)),
+                Ok(Report::Done(ticket, done)) => {
+                    shim.may_hold_output |= done.remarks.incomplete;
+                    self.queue.with(|q| q.finish(ticket, done))
+                }
                 Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
             }
         }
@@ -199,7 +209,14 @@ impl Supervisor {
             queue.add_shim(slot);
         });
         let trouble = Some("a shim died as it started: does `main` call `helper_main`?".into());
-        self.shims.push(ShimHandle { slot, process, channel, trouble, may_pass: false });
+        self.shims.push(ShimHandle {
+            slot,
+            process,
+            channel,
+            trouble,
+            may_pass: false,
+            may_hold_output: false,
+        });
         Ok(())
     }
 
@@ -217,7 +234,7 @@ impl Supervisor {
         // Under the lock, so that none of them can be given a launch.
         self.queue.with(|queue| {
             if queue.is_idle() {
-                for mut shim in self.shims.drain(WARM_SHIMS..) {
+                for mut shim in self.shims.extract_if(WARM_SHIMS.., |it| !it.may_hold_output) {
                     let _ = shim.process.kill();
                     let _ = shim.process.wait();
                     queue.wires.shims.remove(&shim.slot);
@@ -236,8 +253,9 @@ impl Supervisor {
         });
         if !lost.is_empty() {
             tracing::warn!(slot = shim.slot, "a shim died with a job in its slot");
-            let ours = Folders::at(self.setup.dir.clone()).mark();
-            while let Err(error) = os::kill_marked(|it| it.is_of(ours) && it.slot() == shim.slot) {
+            let is_ours =
+                |it: os::Mark| it.is_of(self.mark) || it.supervisor() == self.setup.supervisor;
+            while let Err(error) = os::kill_marked(|it| is_ours(it) && it.slot() == shim.slot) {
                 tracing::warn!(%error, "cannot yet kill a dead shim's task");
                 std::thread::sleep(RETRY_AFTER);
             }

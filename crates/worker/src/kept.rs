@@ -28,8 +28,8 @@ pub struct Kept {
 /// What the worker in `dir` has kept, oldest first. The worker need not be running.
 pub fn list(dir: &Path) -> io::Result<Vec<Kept>> {
     let mut all = Vec::new();
-    let scratch = sealrun_runner::run_folder_of(dir)?.join(SCRATCH_FOLDER);
-    for folder in [dir.join(FOLDER), dir.join(OLD_FOLDER), scratch] {
+    for folder in [dir.join(FOLDER), dir.join(OLD_FOLDER)].into_iter().chain(scratch_folders(dir)?)
+    {
         let entries = match fs::read_dir(folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             entries => entries?,
@@ -55,8 +55,20 @@ pub fn list(dir: &Path) -> io::Result<Vec<Kept>> {
 
 /// The folder of files that belong to no result, unless it is empty. [`list`] has only those of known jobs.
 pub(crate) fn left_over(dir: &Path) -> io::Result<Option<PathBuf>> {
-    let folder = sealrun_runner::run_folder_of(dir)?.join(SCRATCH_FOLDER);
-    Ok((folder.try_exists()? && fs::read_dir(&folder)?.next().is_some()).then_some(folder))
+    for folder in scratch_folders(dir)? {
+        if folder.try_exists()? && fs::read_dir(&folder)?.next().is_some() {
+            return Ok(Some(folder));
+        }
+    }
+    Ok(None)
+}
+
+pub(crate) fn run_folders(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    sealrun_runner::run_folders_of(dir, crate::setup::address(dir).ok())
+}
+
+fn scratch_folders(dir: &Path) -> io::Result<impl Iterator<Item = PathBuf>> {
+    Ok(run_folders(dir)?.into_iter().map(|it| it.join(SCRATCH_FOLDER)))
 }
 
 /// Unpacks a result that the worker in `dir` has stored. It may be running.
@@ -74,10 +86,19 @@ pub(crate) fn path(dir: &Path, job: JobId) -> PathBuf {
 }
 
 impl Kept {
-    /// Copies files, folders and links into `dest`, and overwrites nothing. Links are not followed.
-    /// FIFOs, sockets and devices hold no bytes, and are skipped.
+    /// Tells a further copy of a job's files from the first, for which it is empty.
+    pub fn version(&self) -> &str {
+        let extension = self.path.extension().and_then(|it| it.to_str());
+        extension
+            .filter(|it| it.starts_with("copy") || it.ends_with(char::is_numeric))
+            .unwrap_or("")
+    }
+
+    /// Copies files, folders and links into `dest`, syncs them, and overwrites nothing. Links are not
+    /// followed. FIFOs, sockets and devices hold no bytes, and are skipped. One bad file fails the
+    /// call, but only once all the others are copied.
     pub fn copy_to(&self, dest: &Path) -> io::Result<()> {
-        visit(&self.path, |from, metadata| {
+        let copied = visit(&self.path, |from, metadata| {
             let to = dest.join(from.strip_prefix(&self.path).expect("it was found there"));
             let copied = if metadata.is_dir() {
                 fs::create_dir_all(&to)
@@ -87,12 +108,16 @@ impl Kept {
                 symlink(fs::read_link(from)?, &to)
             } else if metadata.is_file() {
                 allow(from, metadata, 0o400);
-                fs::copy(from, &to).and_then(|_| fs::File::open(&to)?.sync_all())
+                let copied = fs::copy(from, &to).and_then(|_| fs::File::open(&to)?.sync_all());
+                // A part must not pass for the whole.
+                copied.inspect_err(|_| _ = fs::remove_file(&to))
             } else {
                 Ok(())
             };
             copied.map_err(|error| io::Error::new(error.kind(), format!("{to:?}: {error}")))
-        })
+        });
+        // The original may be deleted next, so the names must be on the disk too.
+        copied.and(sealrun_storage::sync_file_system(dest))
     }
 
     pub fn remove(self) -> io::Result<()> {
@@ -100,20 +125,23 @@ impl Kept {
     }
 }
 
-/// Shows `act` each folder before what it holds.
+/// Shows `act` each folder before what it holds. It goes on after an error, and returns the first.
 fn visit(root: &Path, mut act: impl FnMut(&Path, &Metadata) -> io::Result<()>) -> io::Result<()> {
-    let mut pending = vec![root.to_owned()];
+    let (mut pending, mut all) = (vec![root.to_owned()], Ok(()));
     while let Some(path) = pending.pop() {
-        let metadata = path.symlink_metadata()?;
-        act(&path, &metadata)?;
-        if metadata.is_dir() {
-            allow(&path, &metadata, 0o700);
-            for entry in fs::read_dir(&path)? {
-                pending.push(entry?.path());
+        let visited = path.symlink_metadata().and_then(|metadata| {
+            act(&path, &metadata)?;
+            if metadata.is_dir() {
+                allow(&path, &metadata, 0o700);
+                for entry in fs::read_dir(&path)? {
+                    pending.push(entry?.path());
+                }
             }
-        }
+            Ok(())
+        });
+        all = all.and(visited);
     }
-    Ok(())
+    all
 }
 
 /// A task may have taken away its own account's rights. If they stay away, the next call says so.
@@ -142,7 +170,10 @@ mod tests {
         all[1].copy_to(&dir.join("copy"))?;
         assert_eq!(fs::read(dir.join("copy/out/reads"))?, b"ACGT");
         assert_eq!(fs::read_link(dir.join("copy/out/link"))?, dir);
+        let others = Vec::from_iter((0..20).map(|number| format!("out/{number}")));
+        others.iter().try_for_each(|name| fs::write(all[0].path.join(name), "T"))?;
         assert_eq!(all[0].copy_to(&dir.join("copy")).unwrap_err().kind(), ErrorKind::AlreadyExists);
+        assert!(others.iter().all(|name| dir.join("copy").join(name).exists()));
         all.into_iter().try_for_each(Kept::remove)?;
         assert!(list(dir)?.is_empty() && dir.join("copy/out/reads").exists());
         Ok(())

@@ -1,7 +1,8 @@
 //! Following shims that work in another copy of the runner's folder, as after a move to a new disk.
 //!
 //! What a handover says is true for any copy. So each is copied here after the output that it
-//! vouches for, and is then used like one that was written here.
+//! vouches for, and is then used like one that was written here. A shim that was killed wrote none,
+//! so what its job left is fetched once the shim has gone.
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
@@ -13,7 +14,8 @@ use std::{fs, io};
 
 use sealrun_protocol::JobId;
 
-use super::host::holder;
+use super::host::{holder, holders, is_running_in};
+use crate::copies::{Exits, Mode, Transfer, exits_in};
 use crate::folders::{self, Folders, if_present};
 use crate::handover::Handover;
 use crate::{SupervisorId, os};
@@ -26,8 +28,15 @@ pub struct OtherFolder {
     /// With the handle through which it is reached, if its name is not known.
     source: Arc<(Folders, Option<OwnedFd>)>,
     fetched: BTreeSet<String>,
-    /// Output can be large. The thread returns the name of its handover.
-    copying: Option<JoinHandle<io::Result<String>>>,
+    /// The slots that had a shim when the output of all the others was last fetched.
+    busy_slots: Option<Vec<u16>>,
+    /// Output can be large.
+    copying: Option<JoinHandle<io::Result<Fetched>>>,
+}
+
+enum Fetched {
+    Handover(String),
+    AllButSlots(Vec<u16>),
 }
 
 impl OtherFolder {
@@ -47,7 +56,8 @@ impl OtherFolder {
     }
 
     fn new(supervisor: SupervisorId, folders: Folders, handle: Option<OwnedFd>) -> Self {
-        Self { supervisor, source: Arc::new((folders, handle)), fetched: [].into(), copying: None }
+        let source = Arc::new((folders, handle));
+        Self { supervisor, source, fetched: [].into(), busy_slots: None, copying: None }
     }
 
     pub fn folders(&self) -> &Folders {
@@ -61,25 +71,34 @@ impl OtherFolder {
     /// Does what [`Host::fetch`](super::Host::fetch) says.
     pub fn fetch(&mut self, to: &Folders, jobs: &[JobId]) -> io::Result<bool> {
         if let Some(done) = self.copying.take_if(|thread| thread.is_finished()) {
-            self.fetched.insert(done.join().map_err(|_| io::Error::other("a copy failed"))??);
+            match done.join().map_err(|_| io::Error::other("a copy failed"))?? {
+                Fetched::Handover(name) => _ = self.fetched.insert(name),
+                Fetched::AllButSlots(busy) => self.busy_slots = Some(busy),
+            }
         }
         if self.copying.is_some() {
             return Ok(false);
         }
+        let busy = Vec::from_iter(holders(self.folders())?.into_keys());
         let mut names = self.handovers()?.into_iter();
-        let Some(name) = names.find(|it| !self.fetched.contains(it) && !Handover::is_draft(it))
-        else {
-            return Ok(true);
-        };
-        if to.handover(&name).try_exists()? {
+        let next = match names.find(|it| !self.fetched.contains(it) && !Handover::is_draft(it)) {
             // It came with the folder, and the worker may be using its output already.
-            self.fetched.insert(name);
-            return self.fetch(to, jobs);
-        }
+            Some(name) if to.handover(&name).try_exists()? => {
+                self.fetched.insert(name);
+                return self.fetch(to, jobs);
+            }
+            Some(name) => Fetched::Handover(name),
+            None if self.busy_slots.as_ref() == Some(&busy) => return Ok(true),
+            None => Fetched::AllButSlots(busy),
+        };
         let (source, to, jobs) = (self.source.clone(), to.clone(), jobs.to_vec());
         self.copying = Some(thread::Builder::new().spawn(move || {
-            let copied = copy_handover(&source.0, to, &name, &jobs);
-            copied.inspect_err(|_| thread::sleep(RETRY_AFTER)).map(|()| name)
+            let transfer = Transfer { from: &source.0, to: &to, mode: Mode::Copy };
+            let copied = match &next {
+                Fetched::Handover(name) => copy_handover(&transfer, name, &jobs),
+                Fetched::AllButSlots(_) => copy_unfinished(&transfer, &jobs),
+            };
+            copied.inspect_err(|_| thread::sleep(RETRY_AFTER)).map(|()| next)
         })?);
         Ok(false)
     }
@@ -91,34 +110,38 @@ impl OtherFolder {
     }
 }
 
-fn copy_handover(from: &Folders, to: Folders, name: &str, jobs: &[JobId]) -> io::Result<()> {
-    let bytes = if_present(fs::read(from.handover(name)))?.unwrap_or_default();
+fn copy_handover(transfer: &Transfer, name: &str, jobs: &[JobId]) -> io::Result<()> {
+    let bytes = if_present(fs::read(transfer.from.handover(name)))?.unwrap_or_default();
     let Some(handover) = Handover::from_bytes(&bytes) else { return Ok(()) };
-    for exit in handover.exits.iter().filter(|exit| jobs.contains(&exit.finished.job)) {
-        let job = exit.finished.job;
-        match copy_output(from, &to, job) {
-            // Its fingerprint will not match, so the job ends as interrupted.
-            Err(error) if folders::is_lasting(&error) => {
-                tracing::warn!(%job, %error, "cannot copy its output from the worker's former folder");
-            }
-            copied => copied?,
-        }
+    let exits = Exits::from_iter(handover.exits.iter().map(|it| (it.finished.job, it.fingerprint)));
+    for &job in jobs.iter().filter(|job| exits.contains_key(job)) {
+        copy_output(transfer, job, &exits)?;
     }
-    handover.write(&to.handover(name), u16::MAX)
+    handover.write(&transfer.to.handover(name), u16::MAX)
 }
 
-/// Replaces what the copy of the worker's folder had caught of the job.
-fn copy_output(from: &Folders, to: &Folders, job: JobId) -> io::Result<()> {
-    for place in [Folders::kept_scratch, Folders::job] {
-        let (source, incoming, target) = (place(from, job), to.incoming(job), place(to, job));
-        if source.try_exists()? {
-            os::remove_tree(&incoming)?;
-            os::copy_tree(&source, &incoming)?;
-            os::remove_tree(&target)?;
-            target.parent().map_or(Ok(()), folders::make_dir)?;
-            fs::rename(incoming, &target)?;
-            os::sync_tree(&target)?;
+fn copy_unfinished(transfer: &Transfer, jobs: &[JobId]) -> io::Result<()> {
+    let exits = exits_in(transfer.to)?;
+    for &job in jobs.iter().filter(|job| !exits.contains_key(job)) {
+        if !is_running_in(transfer.from, job)? && !is_running_in(transfer.to, job)? {
+            copy_output(transfer, job, &exits)?;
         }
     }
     Ok(())
+}
+
+fn copy_output(transfer: &Transfer, job: JobId, exits: &Exits) -> io::Result<()> {
+    let Transfer { from, to, .. } = transfer;
+    let copied = transfer.bring_job(job, exits).and_then(|()| {
+        let mut kept = ["scratch", "unstored", "logs"].into_iter();
+        kept.try_for_each(|what| transfer.bring(&from.kept(job, what), &to.kept(job, what)))
+    });
+    match copied {
+        // Its fingerprint will not match, so the job ends as interrupted.
+        Err(error) if folders::is_lasting(&error) => {
+            tracing::warn!(%job, %error, "cannot copy its output from the worker's former folder");
+            Ok(())
+        }
+        copied => copied,
+    }
 }

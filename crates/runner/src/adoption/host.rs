@@ -10,7 +10,8 @@ use sealrun_protocol::{Hash, JobId};
 
 use super::Host;
 use super::fetch::OtherFolder;
-use crate::folders::{self, ADOPTED, Folders, SUPERVISORS, if_present};
+use crate::copies::exits_in;
+use crate::folders::{self, ADOPTED, Folders, SLOTS, SUPERVISORS, if_present};
 use crate::handover::Handover;
 use crate::os::{self, Mark, SlotHolder};
 use crate::shim::Counter;
@@ -38,7 +39,7 @@ pub struct RealHost {
     marks: BTreeMap<ShimId, Mark>,
     /// The supervisors that were not found in this folder, and their own if a shim is still in it.
     elsewhere: BTreeMap<SupervisorId, Option<OtherFolder>>,
-    /// Since when each search has met an I/O error in another folder.
+    /// Since when each look has met an I/O error in another folder.
     failing_since: Option<Instant>,
 }
 
@@ -46,9 +47,9 @@ impl RealHost {
     /// Kills every task of this folder that has no shim, and saves what it left.
     pub fn open(folders: Folders, supervisor: SupervisorId) -> io::Result<Self> {
         let shims = holders(&folders)?;
-        let ours = folders.mark();
+        let is_ours = ours(&folders)?;
         let is_vacant = |slot| !shims.contains_key(&slot);
-        os::kill_marked(|it| it.is_of(ours) && is_vacant(it.slot()))?;
+        os::kill_marked(|it| is_ours(it) && is_vacant(it.slot()))?;
         let vacant = folders.slots()?.into_iter().filter(|&slot| is_vacant(slot));
         vacant.for_each(|slot| rescue(&folders, slot));
         let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
@@ -82,6 +83,17 @@ impl RealHost {
     fn is_dead(&mut self, error: &io::Error) -> bool {
         error.raw_os_error() == Some(libc::EIO)
             && self.failing_since.get_or_insert_with(Instant::now).elapsed() >= DEAD_AFTER
+    }
+
+    fn give_up_dead_folders(&mut self) -> io::Result<()> {
+        let fault =
+            |it: &OtherFolder| holders(it.folders()).and(it.folders().handover_names()).err();
+        match self.elsewhere.iter().find_map(|(id, it)| Some((*id, fault(it.as_ref()?)?))) {
+            Some((id, error)) if self.is_dead(&error) => _ = self.elsewhere.insert(id, None),
+            Some((_, error)) => return Err(error),
+            None => self.failing_since = None,
+        }
+        Ok(())
     }
 
     fn holder(&self, shim: ShimId) -> io::Result<Option<SlotHolder>> {
@@ -121,8 +133,10 @@ impl Host for RealHost {
         for &supervisor in supervisors {
             if self.here.iter().all(|it| it.supervisor != supervisor)
                 && self.elsewhere.get(&supervisor).is_none_or(Option::is_none)
-                && let Some(other) =
-                    self.former_names.iter().find_map(|it| OtherFolder::at(it, supervisor))
+                && let Some(other) = self.former_names.iter().find_map(|it| {
+                    OtherFolder::at(it, supervisor)
+                        .filter(|_| !folders::is_same(it, &self.folders.name))
+                })
             {
                 // From another container, only their locks show.
                 let slots = other.folders().slots()?.into_iter();
@@ -153,6 +167,7 @@ impl Host for RealHost {
     }
 
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool> {
+        self.give_up_dead_folders()?;
         // Its own task can stop it, and it then enforces no limit.
         Ok(self.holder(shim)?.inspect(SlotHolder::resume).is_some())
     }
@@ -237,11 +252,7 @@ pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
     let folders = Folders::at(dir.into());
     let mut jobs =
         BTreeSet::from_iter(folders.jobs().into_iter().filter(|&job| folders.job(job).is_dir()));
-    for name in folders.handover_names()? {
-        let bytes = if_present(fs::read(folders.handover(&name)))?.unwrap_or_default();
-        let exits = Handover::from_bytes(&bytes).into_iter().flat_map(|it| it.exits);
-        jobs.extend(exits.filter(|it| it.finished.end.may_have_run()).map(|it| it.finished.job));
-    }
+    jobs.extend(exits_in(&folders)?.into_keys());
     Ok(jobs)
 }
 
@@ -256,8 +267,22 @@ pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
     // They have the mark of the name that the folder had when they started.
     marks.extend(shims.iter().filter_map(SlotHolder::mark));
     shims.iter().for_each(SlotHolder::kill);
-    let ours = folders.mark();
-    os::kill_marked(|it| it.is_of(ours) || marks.contains(&it))
+    let is_ours = ours(&folders)?;
+    os::kill_marked(|it| is_ours(it) || marks.contains(&it))
+}
+
+/// Tells this folder's processes. An earlier release's mark may be that of another container's
+/// folder too, so it counts only if no shim shows that it is.
+fn ours(folders: &Folders) -> io::Result<impl Fn(Mark) -> bool + use<>> {
+    let (own, old) = (folders.mark(), os::FolderMark::of(&folders.name.join(SLOTS), None));
+    let mut others = BTreeSet::new();
+    for (pid, mark) in os::marked()?.into_iter().filter(|(_, mark)| mark.is_of(old)) {
+        let found = OtherFolder::of(pid, mark.slot())?;
+        if found.is_some_and(|it| !folders::is_same(&it.folders().name, &folders.name)) {
+            others.insert(mark.supervisor());
+        }
+    }
+    Ok(move |it: Mark| it.is_of(own) || it.is_of(old) && !others.contains(&it.supervisor()))
 }
 
 /// The processes that this folder has taken over from others, each with its lock if it is a shim.
@@ -276,7 +301,13 @@ fn proof(place: Hash, supervisor: SupervisorId) -> Vec<u8> {
     format!("{supervisor} {place}").into()
 }
 
-fn holders(folders: &Folders) -> io::Result<BTreeMap<u16, SlotHolder>> {
+/// Whether its workspace is in a slot that has a shim.
+pub fn is_running_in(folders: &Folders, job: JobId) -> io::Result<bool> {
+    let has_it = |slot| folders.workspace(slot, job).try_exists().unwrap_or(true);
+    Ok(holders(folders)?.into_keys().any(has_it))
+}
+
+pub(super) fn holders(folders: &Folders) -> io::Result<BTreeMap<u16, SlotHolder>> {
     let found = |slot| holder(folders, slot).map(|it| Some((slot, it?))).transpose();
     folders.slots()?.into_iter().filter_map(found).collect()
 }

@@ -13,8 +13,8 @@ use sealrun_protocol::JobId;
 
 use crate::handover::{Exit, Handover};
 use crate::slot::JobFiles;
-use crate::{Adoptee, End, Finished, Output, ShimId, SupervisorId};
-pub use host::{RealHost, kill_tasks_in, results_in, salvage, shims_in};
+use crate::{Adoptee, End, Finished, Output, ShimId, SupervisorId, folders};
+pub use host::{RealHost, is_running_in, kill_tasks_in, results_in, salvage, shims_in};
 
 /// This machine's processes, and the runner's folder. An error may pass.
 pub trait Host: JobFiles {
@@ -153,7 +153,7 @@ impl Adoption {
         self.evict(host, vacated)?;
         let Some(awaited) = self.awaited.clone() else { return Ok(()) };
         self.read_handovers(host, &awaited)?;
-        let (mut open, mut needed) = (Vec::new(), BTreeSet::new());
+        let (mut open, mut needed, mut unread) = (Vec::new(), BTreeSet::new(), Ok(()));
         for adoptee in awaited {
             match self.fate(adoptee) {
                 Fate::Over(end) => {
@@ -164,7 +164,13 @@ impl Adoption {
                     });
                     ends.push(finished);
                 }
-                Fate::Exited(id) => ends.extend(self.take_exit(host, id, adoptee.job)),
+                Fate::Exited(id) => match self.take_exit(host, id, adoptee.job) {
+                    Ok(end) => ends.extend(end),
+                    Err(error) => {
+                        unread = Err(error);
+                        open.push(adoptee);
+                    }
+                },
                 Fate::Open(shims) => {
                     needed.extend(shims);
                     open.push(adoptee);
@@ -177,7 +183,7 @@ impl Adoption {
         self.awaited = Some(open);
         self.delete_spent_files(host);
         needed.extend(self.shims.iter().filter(|&&shim| host.is_only_saving(shim)));
-        self.evict(host, self.shims.difference(&needed).copied().collect())
+        self.evict(host, self.shims.difference(&needed).copied().collect()).and(unread)
     }
 
     /// Finds the shims that work in another copy of the folder. The worker has fenced that copy by
@@ -221,15 +227,26 @@ impl Adoption {
         if shims.is_empty() { Fate::Over(End::Lost) } else { Fate::Open(shims) }
     }
 
-    fn take_exit(&mut self, host: &impl Host, id: SupervisorId, job: JobId) -> Option<Finished> {
-        let Exit { mut finished, fingerprint } =
-            self.handed_over.get_mut(&id)?.exits.remove(&job)?;
-        if let Output::Folder(_) = finished.output {
-            // The worker's folder may have been moved, or copied while it changed.
-            finished.output = host.output(job);
-            finished.remarks.unvouched |= host.fingerprint(job).ok() != fingerprint;
-        }
-        Some(finished)
+    /// After an error, the exit stays for the next look.
+    fn take_exit(
+        &mut self,
+        host: &impl Host,
+        id: SupervisorId,
+        job: JobId,
+    ) -> io::Result<Option<Finished>> {
+        let found = match host.fingerprint(job) {
+            Err(error) if !folders::is_lasting(&error) => return Err(error),
+            found => found.ok(),
+        };
+        let exit = self.handed_over.get_mut(&id).and_then(|it| it.exits.remove(&job));
+        Ok(exit.map(|Exit { mut finished, fingerprint }| {
+            if let Output::Folder(_) = finished.output {
+                // The worker's folder may have been moved, or copied while it changed.
+                finished.output = host.output(job);
+                finished.remarks.unvouched |= found != fingerprint;
+            }
+            finished
+        }))
     }
 
     fn read_handovers(&mut self, host: &mut impl Host, awaited: &[Adoptee]) -> io::Result<()> {

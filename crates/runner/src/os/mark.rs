@@ -13,6 +13,7 @@ use std::{fs, io, ptr};
 
 use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal};
+use sealrun_protocol::Address;
 
 use super::{descendants::parse_pid, wait_readable};
 use crate::{ShimId, SupervisorId};
@@ -31,11 +32,13 @@ pub struct Mark {
 
 impl FolderMark {
     /// Depends on the folder's name, not its content: a copy elsewhere has other tasks, and a
-    /// wiped folder the same ones. Containers may use one name for different folders.
-    pub fn of(dir: &Path) -> Self {
+    /// wiped folder the same ones. Containers may use one name for different workers' folders.
+    /// Earlier releases left the worker out.
+    pub fn of(dir: &Path, worker: Option<Address>) -> Self {
         let container = fs::read_link("/proc/self/ns/pid").unwrap_or_default();
         let mut hasher = blake3::Hasher::new();
         hasher.update(container.as_os_str().as_bytes()).update(dir.as_os_str().as_bytes());
+        worker.inspect(|it| _ = hasher.update(&it.0));
         let mut bytes = [0; 8];
         hasher.finalize_xof().fill(&mut bytes);
         Self((u64::from_le_bytes(bytes) >> 2 | 1 << 62) & !SLOT_BITS)

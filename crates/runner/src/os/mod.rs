@@ -39,7 +39,7 @@ pub use channel::{Bell, Channel};
 pub use descendants::{Children, Reaped, is_parent, resume, watch_named_parent};
 pub use inherited::{most_slots, raise_file_size, raise_open_files, restore_defaults};
 pub use mark::{FolderMark, Mark, kill_marked, marked};
-pub use mounts::Probes;
+pub use mounts::{Probes, shares};
 pub use namespace::account_name;
 pub use numbers::Number;
 pub use place::{is_mount_point, place_of};
@@ -50,9 +50,7 @@ pub use shared::SharedWords;
 pub use siblings::Siblings;
 pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
-pub use tree::{
-    Entry, copy_readable, copy_tree, fingerprint, remove_tree, sync_tree, unlock, walk,
-};
+pub use tree::{Entry, copy_readable, fingerprint, remove_tree, sync_tree, unlock, walk};
 pub use turns::{Turn, Turns};
 pub use writeback::failed_write;
 

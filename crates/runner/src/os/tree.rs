@@ -43,6 +43,10 @@ impl Entry<'_> {
         if self.kind() == FileType::RegularFile { self.stat.st_size as u64 } else { 0 }
     }
 
+    pub fn modified_seconds(&self) -> i64 {
+        self.stat.st_mtime
+    }
+
     /// Those of its bytes that take room for its sake alone. Holes and hard links take none.
     pub fn own_bytes(&self) -> u64 {
         if self.stat.st_nlink > 1 { 0 } else { self.bytes().min(self.stat.st_blocks as u64 * 512) }
@@ -131,13 +135,8 @@ pub fn sync_tree(root: &Path) -> io::Result<()> {
     root?.sync_all().and(parent?.sync_all())
 }
 
-/// Copies a tree with its files' times, as `cp -a` does. `to` must not exist.
-pub fn copy_tree(root: &Path, to: &Path) -> io::Result<()> {
-    crate::folders::make_dir(to)?;
-    walk(root, |entry| copy_entry(entry, root, to))
-}
-
-/// Likewise, but passes over what vanishes or can never be read. Returns whether there was none.
+/// Copies a tree with its files' times, as `cp -a` does, and passes over what vanishes or can never
+/// be read. Returns whether there was none. `to` must not exist.
 pub fn copy_readable(root: &Path, to: &Path) -> io::Result<bool> {
     crate::folders::make_dir(to)?;
     let mut is_whole = enter(CWD, root)?.is_some();

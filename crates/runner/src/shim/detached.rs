@@ -35,13 +35,7 @@ impl Shim<'_> {
         self.detach(None);
         if let Some(last) = last {
             self.counter.take().into_iter().for_each(Counter::close);
-            let stop = self.folders.stop(last.job);
-            write(
-                self.slot.last(last, &self.folders),
-                self.folders.clone(),
-                self.setup.slot,
-                || !stop.exists(),
-            );
+            write(self.slot.last(last, &self.folders), self.folders.clone(), self.setup.slot);
         }
         let _ = mem::take(&mut self.handing_over).into_inner().flatten().map(JoinHandle::join);
         while self.has_unsaved_output() && self.look_for_end(true).is_none() {
@@ -70,19 +64,18 @@ impl Shim<'_> {
     fn first_handover(&self, running: Option<JobId>) -> impl FnOnce() + Send + use<> {
         let (drafts, folders, slot) =
             (self.slot.detach(running), self.folders.clone(), self.setup.slot);
-        move || drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot, || true))
+        move || drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot))
     }
 }
 
 /// Waits out a full or failing disk.
-fn write(draft: Draft, mut folders: Folders, slot: u16, may_wait: impl Fn() -> bool) {
+fn write(draft: Draft, mut folders: Folders, slot: u16) {
     let path = folders.handover(&draft.name);
     let Some(handover) = draft.vouch(&mut folders) else { return };
     // Any one shim's list of claims will do.
     while !(handover.claims.is_some() && path.exists())
         && handover.write(&path, slot).is_err_and(|error| !folders::is_lasting(&error))
         && folders.name.exists()
-        && may_wait()
     {
         thread::sleep(RETRY_AFTER);
     }

@@ -199,6 +199,13 @@ impl JobOutput {
         }
     }
 
+    /// A worker's folder that has been renamed is not made again, since nobody would look there.
+    fn make_place_to_keep(&self) -> Result<(), Error> {
+        let place = self.aside.parent().expect("it is in a folder");
+        place.parent().map(Path::metadata).transpose().at(place)?;
+        sealrun_storage::create_private_dir(place).at(place)
+    }
+
     fn has_origin(&self, stored: &Stored) -> Result<bool, Error> {
         let folder = &self.shelf.folder;
         Ok(unless_missing(folder.open(&stored.origin())).at(folder.path())?.is_some())
@@ -373,7 +380,8 @@ impl OutputDisk for JobOutput {
             }
             listed => listed,
         };
-        if source.is_some() {
+        if source.is_some() && root == self.aside {
+            self.make_place_to_keep()?;
             sealrun_storage::create_private_dir(root).at(root)?;
         }
         if released > 0 {
@@ -418,7 +426,7 @@ impl OutputDisk for JobOutput {
     /// It never replaces what is there.
     fn set_aside(&self) -> Result<(), Error> {
         let (root, parent) = (self.root()?, self.aside.parent().expect("it is in a folder"));
-        sealrun_storage::create_private_dir(parent).at(parent)?;
+        self.make_place_to_keep()?;
         if root != self.aside {
             let mut to = self.aside.clone();
             for number in 1u32.. {

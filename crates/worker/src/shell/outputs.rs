@@ -49,8 +49,6 @@ pub(super) struct Outputs {
 #[derive(Clone)]
 struct Folders {
     dir: PathBuf,
-    /// Where output is set aside, if not in `dir`.
-    keep_in: Option<PathBuf>,
     runner: Runner,
     store: BlobStore,
 }
@@ -67,7 +65,7 @@ impl Outputs {
         store: BlobStore,
         events: mpsc::UnboundedSender<Event>,
     ) -> Self {
-        let folders = Folders { keep_in: runner.own_place_to_keep(&dir), dir, runner, store };
+        let folders = Folders { dir, runner, store };
         let ((to_sweep, mut waiting), shared) = (mpsc::unbounded_channel(), folders.clone());
         let sweeper = tokio::spawn(async move {
             let mut batch = Vec::new();
@@ -177,7 +175,10 @@ impl Folders {
     fn output(&self, job: JobId, folder: Option<PathBuf>) -> JobOutput {
         let usual = kept::path(&self.dir, job);
         // An earlier run may have set it aside already.
-        let keep_in = self.keep_in.as_ref().filter(|_| folder.is_some() || !usual.exists());
+        let keep_in = self
+            .runner
+            .own_place_to_keep(&self.dir)
+            .filter(|_| folder.is_some() || !usual.exists());
         let aside = keep_in.map_or(usual, |place| place.join(job.to_string()));
         JobOutput::new(self.store.shelf().clone(), job, folder, aside)
     }

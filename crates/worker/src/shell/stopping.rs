@@ -106,11 +106,13 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)
 /// Returns whether somebody can rebuild the worker from its mirrors.
 async fn stop_with_proof(dir: &Path) -> Result<bool> {
     let (_, last_word) = stop_process(dir, true).await?;
-    let jobs = sealrun_runner::run_folder_of(dir)?;
-    while sealrun_runner::shims_in(&jobs)? > 0 {
-        tokio::time::sleep(LOOK_EVERY).await;
+    let mut unstored = Vec::new();
+    for jobs in crate::kept::run_folders(dir)? {
+        while sealrun_runner::shims_in(&jobs)? > 0 {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        unstored.extend(sealrun_runner::results_in(&jobs)?);
     }
-    let unstored = sealrun_runner::results_in(&jobs)?;
     ensure!(
         unstored.is_empty(),
         "stopped, and no job is running, but the mirrors may lack the results of these jobs: {}. \

@@ -112,8 +112,9 @@ impl Item {
                 Ok(folder.join("result"))
             }
             Self::Undeliverable(kept) => {
-                kept.copy_to(&folder.join("undeliverable"))?;
-                Ok(folder.join("undeliverable"))
+                let dest = folder.join("undeliverable").with_extension(kept.version());
+                kept.copy_to(&dest)?;
+                Ok(dest)
             }
         }
     }

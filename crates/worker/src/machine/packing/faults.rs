@@ -24,6 +24,7 @@ use std::{io, mem};
 const MAX_CHANGES: u32 = 3;
 /// A disk that needs one blob sealed more often than this is failing.
 pub const MAX_OPENINGS: u32 = 3;
+const RENAMED: &str = "the worker's folder was renamed or deleted, so the worker needs a restart";
 const UNREADABLE: &str = "the worker's disk cannot read what was sealed on it";
 
 impl<D: Disk> Worker<D> {
@@ -104,6 +105,11 @@ impl<D: Disk> Worker<D> {
     pub(super) fn note_fault(&mut self, job: JobId, error: &io::Error) {
         let why = match sealrun_storage::is_full(error) {
             true => Obstacle::DiskForResult,
+            false
+                if error.kind() == io::ErrorKind::NotFound && self.journal.capacity().is_err() =>
+            {
+                Obstacle::StoreFault(RENAMED.into())
+            }
             false => Obstacle::StoreFault(clip(error.to_string())),
         };
         let active = self.scheduler.job_mut(job);

@@ -1,0 +1,172 @@
+//! Bringing output from another run folder, where both may have a copy of it.
+//!
+//! Of two copies of a job, the one that a handover vouches for wins, or else the one that its task
+//! wrote to last. The other goes to `left`, unless it stays in a folder that a worker still has.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use sealrun_protocol::{Hash, JobId};
+
+use crate::folders::{self, Folders, SLOTS, if_present};
+use crate::handover::Handover;
+use crate::os;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// No shim works in the former folder, and no other worker's folder names it.
+    Move,
+    /// The former folder stays as it is. Adoption fetches what its shims have yet to finish.
+    Copy,
+}
+
+/// Each call can be repeated after an error.
+pub struct Transfer<'a> {
+    pub from: &'a Folders,
+    pub to: &'a Folders,
+    pub mode: Mode,
+}
+
+/// The jobs whose ends were handed over, with the fingerprints of those that left a folder.
+pub type Exits = BTreeMap<JobId, Option<Hash>>;
+
+/// What one run folder has of a job.
+struct JobCopy {
+    /// Its workspace and its folder, from the run folder, each with its fingerprint.
+    parts: Vec<(PathBuf, Hash)>,
+    /// Whether it is vouched for, the time of its newest file, and its bytes.
+    rank: (bool, i64, u64),
+}
+
+pub fn exits_in(folders: &Folders) -> io::Result<Exits> {
+    let mut all = Exits::new();
+    for name in folders.handover_names()? {
+        let bytes = if_present(fs::read(folders.handover(&name)))?.unwrap_or_default();
+        let exits = Handover::from_bytes(&bytes).into_iter().flat_map(|it| it.exits);
+        let ran = exits.filter(|it| it.finished.end.may_have_run());
+        all.extend(ran.map(|it| (it.finished.job, it.fingerprint)));
+    }
+    Ok(all)
+}
+
+impl Transfer<'_> {
+    pub fn bring_job(&self, job: JobId, exits: &Exits) -> io::Result<()> {
+        let vouched = exits.get(&job).copied().flatten();
+        let theirs = JobCopy::find(self.from, job, vouched)?;
+        if theirs.parts.is_empty() {
+            return Ok(());
+        }
+        let ours = JobCopy::find(self.to, job, vouched)?;
+        let wins = ours.parts.is_empty() || theirs.rank > ours.rank;
+        let spare = self.to.kept(job, "copy");
+        for (part, _) in ours.parts.iter().filter(|it| wins && !theirs.parts.contains(it)) {
+            let within = Transfer { from: self.to, to: self.to, mode: Mode::Move };
+            within.bring(&self.to.full_name(part), &spare)?;
+        }
+        for found @ (part, _) in &theirs.parts {
+            if wins || ours.parts.contains(found) {
+                self.bring(&self.from.full_name(part), &self.to.full_name(part))?;
+            } else if self.mode == Mode::Move {
+                self.bring(&self.from.full_name(part), &spare)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It replaces nothing. If something else has the name, this gets another in `left`.
+    pub fn bring(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let Some(found) = if_present(from.symlink_metadata())? else { return Ok(()) };
+        let (mut to, aside) =
+            (to.to_owned(), self.to.left().join(to.file_name().unwrap_or_default()));
+        for number in 2.. {
+            if if_present(to.symlink_metadata())?.is_none() {
+                break;
+            } else if are_alike(from, &to)? {
+                self.remove_original(from, true);
+                return Ok(());
+            }
+            to = aside.with_extension(format!("copy-{number}"));
+        }
+        to.parent().map_or(Ok(()), folders::make_dir)?;
+        if self.mode == Mode::Move {
+            os::unlock(from);
+            match fs::rename(from, &to) {
+                Err(error) if error.kind() == ErrorKind::CrossesDevices => {}
+                // A service of another account made it, and it is in no result.
+                Err(error) if found.uid() != os::account() && folders::is_lasting(&error) => {
+                    tracing::warn!(?from, %error, "this stays where it is");
+                    return Ok(());
+                }
+                moved => return moved.and_then(|()| sealrun_storage::sync_name(&to)),
+            }
+        }
+        let draft = self.to.incoming(&to);
+        let copied = copy(from, &draft, &to).inspect_err(|_| _ = os::remove_tree(&draft));
+        copied.map(|is_whole| self.remove_original(from, is_whole))
+    }
+
+    fn remove_original(&self, from: &Path, is_copied_whole: bool) {
+        if self.mode == Mode::Move && (!is_copied_whole || os::remove_tree(from).is_err()) {
+            tracing::warn!(?from, "not all of this could be moved, so it stays there too");
+        }
+    }
+}
+
+impl JobCopy {
+    fn find(folders: &Folders, job: JobId, vouched: Option<Hash>) -> io::Result<Self> {
+        let short = folders::short_name(job);
+        let workspaces = folders.slots()?.into_iter().map(|slot| format!("{SLOTS}/{slot}/{short}"));
+        let (mut parts, mut newest, mut bytes) = (Vec::new(), i64::MIN, 0u64);
+        for part in workspaces.chain([format!("left/{short}"), format!("jobs/{job}")]) {
+            let path = folders.full_name(part.as_ref());
+            if if_present(path.symlink_metadata())?.is_some() {
+                os::walk(&path, |entry| {
+                    if entry.bytes() > 0 {
+                        newest = newest.max(entry.modified_seconds());
+                        bytes = bytes.saturating_add(entry.bytes());
+                    }
+                    Ok(())
+                })?;
+                parts.push((part.into(), os::fingerprint(&path)?));
+            }
+        }
+        let is_vouched = parts.last().is_some_and(|(_, it)| Some(*it) == vouched);
+        Ok(Self { parts, rank: (is_vouched, newest, bytes) })
+    }
+}
+
+fn are_alike(one: &Path, other: &Path) -> io::Result<bool> {
+    let (kind, other_kind) =
+        (one.symlink_metadata()?.file_type(), other.symlink_metadata()?.file_type());
+    Ok(match kind {
+        _ if kind != other_kind => false,
+        _ if kind.is_dir() => os::fingerprint(one)? == os::fingerprint(other)?,
+        _ if kind.is_file() => {
+            let hash = |it| {
+                io::Result::Ok(blake3::Hasher::new().update_reader(fs::File::open(it)?)?.finalize())
+            };
+            hash(one)? == hash(other)?
+        }
+        _ => true,
+    })
+}
+
+/// Returns whether all of it could be read.
+fn copy(from: &Path, draft: &Path, to: &Path) -> io::Result<bool> {
+    let Some(found) = if_present(from.symlink_metadata())? else { return Ok(false) };
+    os::remove_tree(draft)?;
+    draft.parent().map_or(Ok(()), folders::make_dir)?;
+    let is_whole = if found.is_dir() {
+        let is_whole = os::copy_readable(from, draft)?;
+        os::sync_tree(draft).map(|()| is_whole)?
+    } else if found.is_file() && if_present(fs::copy(from, draft))?.is_some() {
+        fs::File::open(draft)?.sync_all().map(|()| true)?
+    } else {
+        return Ok(false);
+    };
+    fs::rename(draft, to)?;
+    sealrun_storage::sync_name(to).map(|()| is_whole)
+}
