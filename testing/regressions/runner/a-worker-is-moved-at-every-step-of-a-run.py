@@ -99,7 +99,9 @@ def attempt(name):
 def case_each_run_succeeds_with_all_of_its_bytes():
     names = [f"{change} {step}" for step in STEPS for change in CHANGES]
     # The manual forbids moving the run folder under a running task.
-    names = [it for it in names if it not in ("link running", "link ended") and os.environ.get("ONLY", "") in it]
+    names = [
+        it for it in names if it not in ("link running", "link ended") and os.environ.get("ONLY", "") in it
+    ]
     with ThreadPoolExecutor(4) as pool:
         failures = list(filter(None, pool.map(attempt, names)))
     need(not failures, f"seed {SEED}: " + "; ".join(failures))

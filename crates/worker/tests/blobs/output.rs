@@ -155,3 +155,24 @@ async fn a_log_with_holes_is_read_from_its_blob() {
     assert!((2..6).all(|chunk| output.seal(chunk).unwrap()));
     assert!(read(LEN - 7).unwrap() == log[LEN - 7..] && read(LEN + 7).unwrap().is_empty());
 }
+
+/// As after a restore of the worker together with its only mirror.
+#[tokio::test]
+async fn a_file_whose_holes_cannot_be_filled_is_named_and_not_delivered() {
+    let world = World::new();
+    begin(&world, 1);
+    let survey = world.output().survey(u64::MAX).unwrap().unwrap();
+    assert!(!survey.is_whole && survey.len < 1000 && survey.note.unwrap().contains("\"data\""));
+}
+
+#[tokio::test]
+async fn a_damaged_listing_costs_only_its_own_piece() {
+    let world = World::new();
+    let (_, blob) = begin(&world, 3);
+    let sealed =
+        fs::File::options().write(true).open(world.path(&format!("store/{}.part", blob.id)));
+    sealed.unwrap().write_all_at(b"rotten bytes", 100).unwrap();
+    assert!(world.output().restore(&blob).unwrap());
+    assert!(fs::read(world.path("job/out/data")).unwrap()[MIB / 8..] == noise(LEN)[MIB / 8..]);
+    assert!(!world.output().survey(u64::MAX).unwrap().unwrap().is_whole);
+}

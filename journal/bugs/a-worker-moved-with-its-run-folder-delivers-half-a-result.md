@@ -1,0 +1,11 @@
+# A worker that was moved with its run folder delivered half a result
+
+- **Found by.** A model that tested the operator's tools.
+- **How it showed.** Both folders were copied during a run, which then ended in the old one. The job was `interrupted`,
+  with what the copy had caught.
+- **Cause.** The import let the destination win. The copy's open counter also passed for a restore.
+- **Fix.** The copy that the handover vouches for wins, and a copied counter is dropped once the original's shim has
+  handed over. See [two copies of a job](../two-copies-of-a-job.md).
+- **Cost.** The older copy stays in `worker kept` until its owner removes it.
+- **Tests.** `testing/regressions/operator/a-worker-moved-with-its-run-folder-delivers-half-a-result.py`, and
+  `runner/a-worker-is-moved-at-every-step-of-a-run.py`.
