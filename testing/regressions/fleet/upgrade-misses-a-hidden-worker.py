@@ -32,7 +32,13 @@ def case_the_coordinator_learns_of_it_from_alice():
         started_once(rig)
         rig.cli("fleet", "status")
         until(lambda: rig.job("fleet", "coordinator")["awaited"] == ["seq2"], "a wait for seq2")
-        stays_spent(rig, "seq", "seq2")
+        started_once(rig)
+        # Its only mirror has forgotten it, so only its owner can say that its keys are whole.
+        rig.start_worker("seq2")
+        if TRIGGER:
+            until(lambda: rig.job("worker", "status", "--dir", "seq2").get("pauses"), "the pause of seq2", 90)
+            end_pauses(rig, "seq2")
+        is_turned_away(rig, "seq", "seq2")
 
 
 main(globals())
