@@ -11,6 +11,4 @@ leaves a request again first searches the mirrors. It then tells the refusal, an
 
 **Cost.** One search before a repeated `--leave`.
 
-**Not covered.** A request that was refused on its way through the relay, unheard, and is only then left.
-
 **Test.** `testing/regressions/connectors/leave-confirms-a-refused-job-while-its-worker-is-off-again.py`.

@@ -229,6 +229,7 @@ impl<D: Disk> Worker<D> {
             (Decision::Declare(verdict), _) => self.declare(caller.session, job, verdict),
             (Decision::Settle(verdict), _) => {
                 let alias = matches!(verdict, Verdict::Alias(_));
+                let is_refused = matches!(verdict, Verdict::Refused(..));
                 let statement = self.draft(job, verdict);
                 if alias {
                     self.space.note_alias(self.journal.has_room());
@@ -236,6 +237,10 @@ impl<D: Disk> Worker<D> {
                     self.reserve(4096)?;
                 }
                 self.record(Record::Settled(head, statement))?;
+                // Its user may miss the answer, and then leave the same request.
+                if is_refused {
+                    self.owes_refusal(job)?;
+                }
                 self.unpark(&request);
                 self.sessions.watch(caller.session, job);
                 self.uploads.park(job, self.now.tick, &mut self.effects);
