@@ -19,8 +19,10 @@ pub async fn init(dir: &Path, mut relays: LinkConfig) -> Result<Address> {
             relays.relays.clone_from(&saved.relays);
         }
         if saved.covers(&relays) {
-            relays.token = relays.token.or(saved.token);
+            relays.token = relays.token.or(saved.token.clone());
             relays.other_tokens = saved.other_tokens;
+            // The new one may be another institute's.
+            saved.token.iter().for_each(|former| relays.add_token(former));
         }
         relays.ca = relays.ca.or(saved.ca.filter(|ca| ca.exists()));
         relays.proxy = relays.proxy.or(saved.proxy);
