@@ -143,9 +143,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [5, 5]);
+    assert_eq!(versions(), [6, 6]);
     old.run("jobs").exits(0);
-    assert_eq!(saved(&old, "owner/relays.json")["version"], 5);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 6);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));

@@ -114,10 +114,11 @@ fn earlier_marks_are_raised_at_opening_and_later_ones_stop_the_worker() {
         let marks = disk.read("marks").unwrap();
         (opened.err(), marks[0], marks[2])
     };
-    assert!(matches!(open_from(1), (None, 5, 7)));
-    assert!(matches!(open_from(2), (None, 5, 7)));
-    assert!(matches!(open_from(4), (None, 5, 7)));
-    assert!(matches!(open_from(6), (Some(Error::Version(6)), 6, 7)));
+    assert!(matches!(open_from(1), (None, 6, 7)));
+    assert!(matches!(open_from(2), (None, 6, 7)));
+    assert!(matches!(open_from(4), (None, 6, 7)));
+    assert!(matches!(open_from(5), (None, 6, 7)));
+    assert!(matches!(open_from(7), (Some(Error::Version(7)), 7, 7)));
 }
 
 #[test]
