@@ -215,8 +215,15 @@ impl Leader {
             self.feed.whole_through = log.last().seq;
         }
         self.feed.pump(&followers, (self.ballot, first_seq, committed), quorum, log, mirrors)?;
+        let is_whole = |m: &Member| {
+            mirrors.peers.is_answering(m.address)
+                && mirrors.peers.state(m.address).is_some_and(|it| it.lacks_from.is_none())
+        };
+        let is_a_copy_going = mirrors.is_disk_going || !manifest.former.is_empty();
         // A smaller set has no copy to spare.
-        if manifest.members.len() < REPLICATION_FACTOR {
+        if manifest.members.len() < REPLICATION_FACTOR
+            || is_a_copy_going && !has_majority(&manifest.members, is_whole)
+        {
             self.feed.complete(&followers, (self.ballot, first_seq), log, &mut mirrors.peers)?;
         }
         if self.head.is_none_or(|(head, _)| head.seq != first_seq) {

@@ -42,6 +42,8 @@ pub(crate) struct Mirrors {
     pub filled_after: u64,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
+    /// See [`crate::Journal::prepare_to_lose_this_disk`].
+    pub is_disk_going: bool,
     own: Vec<Address>,
 }
 
@@ -66,6 +68,7 @@ impl Mirrors {
             filled: Vec::new(),
             filled_after: 0,
             own_may_be_old: false,
+            is_disk_going: false,
             own: Vec::new(),
         };
         mirrors.set_own(own);
@@ -91,6 +94,19 @@ impl Mirrors {
     /// Those of them that are not dead.
     pub fn own(&self) -> impl Iterator<Item = Address> {
         self.own.iter().copied().filter(|address| !self.dead.contains(address))
+    }
+
+    /// Whether the settings want other mirrors in its place.
+    pub fn is_unwanted(&self, member: &Member) -> bool {
+        if self.has_own() { !self.own.contains(&member.address) } else { member.node.is_none() }
+    }
+
+    /// Whether a move to the lab's own mirrors is put off, since those copy nothing from the relay's.
+    pub fn stays_for_left_items(&self, members: &[Member]) -> bool {
+        self.has_own()
+            && members.iter().all(|member| member.node.is_some())
+            && members.iter().any(|member| self.has_left(member))
+            && has_majority(members, |member| !self.is_lost(member))
     }
 
     pub fn own_member(&self, address: Address) -> Option<Member> {

@@ -24,13 +24,14 @@ static STRANGER: LazyLock<Worker> = LazyLock::new(Worker::default);
 pub struct Call<'a, D> {
     pub store: &'a mut Store<D>,
     pub gate: &'a Gate,
-    pub mirror: Address,
     pub caller: Address,
     pub number: u64,
     /// How many bytes of entries the caller may add. `None` if it may change nothing at all.
     pub room: Option<u64>,
     /// The caller needs a place here because it has lost another, so the gate is not asked.
     pub is_repair: bool,
+    /// The members need nothing that this mirror has.
+    pub may_retire: bool,
     /// The store's latest restore.
     pub restore: Option<u64>,
 }
@@ -77,11 +78,10 @@ impl<D: Disk> Call<'_, D> {
                 return Ok(None);
             }
             ToMirror::Retire(ballot, successors, at) => self.under(ballot, |call| {
-                let Worker { successors: named, retired_in, bytes, acceptor, .. } = call.worker();
+                let Worker { successors: named, retired_in, bytes, .. } = call.worker();
                 let is_repeat = (named.as_ref(), *retired_in, *bytes)
                     == (Some(&successors), Some(ballot.term), 0);
-                let is_needed = acceptor.as_ref().is_some_and(|it| it.needs_copy(call.mirror));
-                if !call.is_late() && !is_repeat && !is_needed {
+                if !call.is_late() && !is_repeat && call.may_retire {
                     call.change(Change::Call(call.number))?;
                     call.change(Change::Retire(successors, Some(at)))?;
                 }

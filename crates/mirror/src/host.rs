@@ -24,7 +24,7 @@ use sealrun_storage::{
     Memo, RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir,
 };
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     convert::Infallible,
     fs::{self, File},
     io,
@@ -43,6 +43,9 @@ use twins::Twins;
 const STORE: &str = "journals";
 const BLOBS: &str = "blobs";
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for a second poll, and less than the host's commands wait for a node.
+const RECOUNT_PATIENCE: Duration = Duration::from_millis(2500);
+const RECOUNT_PAUSE: Duration = Duration::from_millis(5);
 /// A backup that is younger than this may pass for the store, if it is restored in place and then
 /// the machine reboots. It is then only doubted.
 const RENEW_INTERVAL: Duration = Duration::from_secs(5);
@@ -93,6 +96,8 @@ struct Exchange {
     usage: Vec<(Address, u64)>,
     /// With the tick at which it was taken.
     census: (census::Report, Duration),
+    /// The ticks since which a count is wanted.
+    recounts: BTreeSet<Duration>,
     over_quota: Option<HashSet<Address>>,
     standing: Standing,
     institutes: Option<BTreeMap<Address, String>>,
@@ -255,6 +260,21 @@ impl Handle {
         if is_fresh { report.clone() } else { census::Report::default() }
     }
 
+    /// Returns whether every other mirror has answered a poll that was sent after this call.
+    /// [`Self::census`] then rests on those answers.
+    pub async fn recount(&self) -> bool {
+        let since = Now::system().tick;
+        self.shared.exchange().recounts.insert(since);
+        self.shared.wake_by_ref();
+        while self.shared.exchange().census.0.counted_at < since {
+            if Now::system().tick >= since + RECOUNT_PATIENCE {
+                return false;
+            }
+            tokio::time::sleep(RECOUNT_PAUSE).await;
+        }
+        true
+    }
+
     /// See [`Mirror::set_standing`].
     pub fn set_standing(&self, standing: Standing) {
         self.shared.exchange().standing = standing;
@@ -305,6 +325,13 @@ impl Shared {
         if let Some(workers) = exchange.over_quota.take() {
             mirror.set_over_quota(workers);
         }
+    }
+
+    /// Returns whether a count that somebody waits for has just been made.
+    fn recount(&self, mirror: &mut Mirror<RealDisk>, now: Now) -> bool {
+        let recounts = &mut self.exchange().recounts;
+        recounts.retain(|&since| now.tick < since + RECOUNT_PATIENCE);
+        recounts.extract_if(.., |&since| mirror.recount(since)).count() > 0
     }
 
     fn exchange(&self) -> MutexGuard<'_, Exchange> {
@@ -393,6 +420,9 @@ fn drive(
         }
         while let Some(download) = blobs.poll_question(now.tick) {
             mirror.handle_download(download, now)?;
+        }
+        if shared.recount(&mut mirror, now) {
+            report_at = now.tick;
         }
         mirror.flush(now)?;
         mirror.handle_timeout(now)?;

@@ -11,7 +11,7 @@ use crate::{
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, BlobId, Hash, codec,
-    left::{Item, Limit, MAX_ITEMS, MAX_NAMED, Mark, is_tray, tray},
+    left::{Item, Limit, MAX_BLOBS, MAX_ITEMS, MAX_NAMED, Mark, is_tray, tray},
     limits::{MAX_ENTRY_PAYLOAD_BYTES, MAX_LIFETIME_MS},
     mirror::Entry,
 };
@@ -47,6 +47,8 @@ struct Kept {
     /// In [`crate::store::Store`]'s uptime.
     expires_ms: u64,
     is_cancel: bool,
+    /// It is a copy that this mirror would have refused its user, so it reserves no room.
+    is_excess: bool,
     blobs: Vec<(BlobId, u32)>,
 }
 
@@ -54,9 +56,9 @@ struct Kept {
 #[derive(Encode, Decode)]
 #[cbor(flat)]
 enum Note {
-    /// With when it expires. Release 0.4.0 stored a third field.
+    /// With when it expires, a field that only release 0.4.0 stored, and whether it is an excess.
     #[n(0)]
-    Kept(#[n(0)] Box<Item>, #[n(1)] u64, #[n(2)] Option<Vec<Vec<Address>>>),
+    Kept(#[n(0)] Box<Item>, #[n(1)] u64, #[n(2)] Option<Vec<Vec<Address>>>, #[n(3)] Option<bool>),
     #[n(1)]
     Gone(#[n(0)] Vec<Hash>),
 }
@@ -76,9 +78,9 @@ impl Left {
             let mut owner = None;
             for seq in seqs {
                 match (read(store, log, seq)?, owner) {
-                    (Some(Note::Kept(item, expires_ms, _)), _) => {
+                    (Some(Note::Kept(item, expires_ms, _, is_excess)), _) => {
                         owner = Some(item.cover.worker);
-                        left.insert(seq, &item, expires_ms);
+                        left.insert(seq, &item, expires_ms, is_excess.is_some());
                     }
                     (Some(Note::Gone(ids)), Some(worker)) => left.forget(worker, &ids),
                     _ => {}
@@ -99,6 +101,15 @@ impl Left {
 
     pub fn has(&self, worker: Address, id: Hash) -> bool {
         self.of(worker).any(|kept| kept.id == id)
+    }
+
+    /// Whether it has the item, and has set room aside for its inputs.
+    pub fn has_admitted(&self, worker: Address, id: Hash) -> bool {
+        self.of(worker).any(|kept| kept.id == id && !kept.is_excess)
+    }
+
+    pub fn all_inputs(&self, worker: Address) -> BTreeSet<BlobId> {
+        self.of(worker).flat_map(|kept| &kept.blobs).map(|(blob, _)| *blob).collect()
     }
 
     pub fn ids(&self, worker: Address, user: Address) -> Vec<Hash> {
@@ -148,7 +159,12 @@ impl Left {
                 return Some(Limit::Requests(most));
             }
         }
-        let mut inputs = self.inputs(worker, user);
+        let reserved = |kept: &mut dyn Iterator<Item = &Kept>| {
+            let (mut all, admitted) = (BTreeMap::new(), kept.filter(|it| !it.is_excess));
+            admitted.flat_map(|kept| &kept.blobs).for_each(|&blob| add_input(&mut all, blob));
+            all
+        };
+        let mut inputs = reserved(&mut self.of(worker).filter(|it| it.user == user));
         let before = input_bytes(&inputs);
         item.cover.blobs.iter().for_each(|&blob| add_input(&mut inputs, blob));
         let needed = input_bytes(&inputs) - before;
@@ -160,13 +176,28 @@ impl Left {
         // A worker copies each input under its own name before this one can go, and needs room for
         // results too. So left inputs get a third of the room that they find.
         let lacks = |room, kept: &mut dyn Iterator<Item = &Kept>| {
-            let mut all = BTreeMap::new();
-            kept.flat_map(|kept| &kept.blobs).for_each(|&blob| add_input(&mut all, blob));
-            3 * needed + 2 * input_bytes(&all) > room
+            3 * needed + 2 * input_bytes(&reserved(kept)) > room
         };
         (lacks(spare_bytes, &mut self.items.values().flat_map(BTreeMap::values))
             || lacks(workers_room, &mut self.of(worker)))
         .then_some(Limit::Room)
+    }
+
+    /// Whether to take another mirror's item. It may have been confirmed, so neither a later policy nor
+    /// a quota keeps it out. But no honest one of so many `mirrors` has more than twice its quota.
+    pub fn may_copy(
+        &self,
+        worker: Address,
+        item: &Item,
+        quota: LeftQuota,
+        mirrors: usize,
+        room: u64,
+    ) -> bool {
+        let bytes = codec::encoded_len(item) as u64;
+        let most = quota.request_bytes.saturating_mul(2 * mirrors as u64);
+        let is_sound =
+            item.cover.worker == worker && item.cover.blobs.len() <= MAX_BLOBS && item.is_genuine();
+        is_sound && bytes <= room && self.bytes(worker) + bytes <= most
     }
 
     /// For its lifetime, or `most_ms` if that is less. Nothing may report it until it is synced.
@@ -175,12 +206,13 @@ impl Left {
         store: &mut Store<D>,
         item: Item,
         most_ms: u64,
+        is_excess: bool,
     ) -> Result<(), Error> {
         let lifetime_ms = item.cover.lifetime_ms.min(MAX_LIFETIME_MS) + GRACE_MS;
         let (worker, expires_ms) =
             (item.cover.worker, store.index.uptime_ms + lifetime_ms.min(most_ms));
-        self.insert(next_seq(store, worker), &item, expires_ms);
-        write(store, worker, &Note::Kept(item.into(), expires_ms, None))
+        self.insert(next_seq(store, worker), &item, expires_ms, is_excess);
+        write(store, worker, &Note::Kept(item.into(), expires_ms, None, is_excess.then_some(true)))
     }
 
     /// The items after `from`, as far as one datagram holds them, and how far that is.
@@ -276,7 +308,7 @@ impl Left {
         self.items.get(&worker).into_iter().flat_map(BTreeMap::values)
     }
 
-    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64) {
+    fn insert(&mut self, seq: u64, item: &Item, expires_ms: u64, is_excess: bool) {
         let (worker, user, blobs) =
             (item.cover.worker, item.user.address(), item.cover.blobs.clone());
         self.changed.extend((!blobs.is_empty()).then_some((worker, user)));
@@ -284,7 +316,7 @@ impl Left {
         let is_lasting = item.cover.cancels && blobs.is_empty();
         let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
         let is_cancel = item.cover.cancels;
-        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, blobs };
+        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, is_excess, blobs };
         self.items.entry(worker).or_default().insert(seq, kept);
     }
 

@@ -320,11 +320,6 @@ impl Clearance {
         Self { reader, audiences: Vec::new(), log_start: 0, is_member: true }
     }
 
-    /// Whether it may copy a blob with this list, which is empty for an input.
-    pub fn may_copy(&self, list: &[Address]) -> bool {
-        self.is_member && is_vouched_for(list, self.log_start)
-    }
-
     /// For a mirror, which knows of deletions only from its log.
     pub fn with_log_start(self, log_start: u64) -> Self {
         Self { log_start, ..self }

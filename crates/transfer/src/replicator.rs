@@ -9,6 +9,7 @@ mod fetches;
 mod holders;
 mod mirror;
 mod pushes;
+mod recount;
 mod sessions;
 
 pub use dispatch::{Outgoing, Prepared, dispatch};
@@ -358,6 +359,7 @@ impl Replicator {
             mirror.window.probe_soon(now);
         }
         let strays = mirror.handle_listed(report, &self.blobs, now);
+        self.note_reread(from, report, now);
         self.note_stragglers(now);
         strays
     }

@@ -261,9 +261,14 @@ impl Stored {
         let this = self.clone();
         for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {
             let this = self.clone();
-            on_disk(move || drop(this.try_read(run, Access::Direct))).await;
+            on_disk(move || this.check(run)).await;
             pace.tick().await;
         }
+    }
+
+    /// Reads a run from the disk itself, for the damage that it may find.
+    pub fn check(&self, run: Range<u32>) {
+        let _ = self.try_read(run, Access::Direct);
     }
 
     fn try_read(&self, run: Range<u32>, access: Access) -> io::Result<Vec<Piece>> {

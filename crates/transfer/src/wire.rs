@@ -121,6 +121,9 @@ pub struct Order {
     /// Asks for [`Report::digest`].
     #[n(9)]
     pub wants_digest: Option<bool>,
+    /// Has the mirror read all the worker's blobs from its disk, once for each number.
+    #[n(10)]
+    pub reread: Option<u64>,
 }
 
 /// Has a mirror pull these pieces from other mirrors.
@@ -214,6 +217,19 @@ pub struct Report {
     /// The [`digest`] of the worker's blobs that it has whole.
     #[n(6)]
     pub digest: Option<Hash>,
+    /// Only a mirror of an earlier release, which cannot be asked to read, leaves it out.
+    #[n(7)]
+    pub reread: Option<Reread>,
+}
+
+/// How the last [`Order::reread`] stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Reread {
+    #[n(0)]
+    pub number: u64,
+    /// In pieces.
+    #[n(1)]
+    pub unread: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

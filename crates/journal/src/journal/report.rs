@@ -48,14 +48,31 @@ impl<D: Disk> Journal<D> {
         }
     }
 
+    /// From now on the members are sent the small results that they lack, until a majority has all.
+    pub fn prepare_to_lose_this_disk(&mut self) {
+        self.mirrors.is_disk_going = true;
+        self.wake();
+    }
+
+    /// Whether anything is still entrusted to a mirror that the settings no longer name.
+    pub fn is_leaving_mirrors(&self) -> bool {
+        let Some(manifest) = self.log.manifest() else { return false };
+        let with_items = manifest.former.iter().filter(|old| self.mirrors.has_left(old));
+        manifest.members.iter().chain(with_items).any(|it| self.mirrors.is_unwanted(it))
+    }
+
+    /// What a move to the lab's own mirrors waits for. Work goes on meanwhile.
+    pub fn delayed_move(&self) -> Option<String> {
+        let what = "the jobs that were left on the relay's mirrors to be taken or to expire, before \
+                    it moves to its own";
+        self.mirrors.stays_for_left_items(&self.log.manifest()?.members).then(|| what.into())
+    }
+
     /// Whether committed entries, or their results, may be on this disk alone.
     pub fn needs_this_disk(&self) -> bool {
         let Some(manifest) = self.log.manifest() else { return false };
-        let remains = |member: &Member| match self.health(member) {
-            MirrorHealth::Lost => false,
-            // A lost one looks like this whenever the link drops, as it may during the copy.
-            MirrorHealth::Unreachable => manifest.change.is_none(),
-            _ => true,
+        let remains = |member: &Member| {
+            !matches!(self.health(member), MirrorHealth::Lost | MirrorHealth::Unreachable)
         };
         !has_majority(&manifest.members, |it| remains(it) && self.results_owed_from(it).is_none())
     }
@@ -92,8 +109,10 @@ impl<D: Disk> Journal<D> {
     }
 
     /// A smaller set has no witness, so an entry counts only with the results that can be sent.
+    /// Likewise once this disk is going, when two members may lack different ones.
     fn results_owed_from(&self, member: &Member) -> Option<u64> {
-        let has_witness = self.log.manifest()?.members.len() >= REPLICATION_FACTOR;
+        let has_witness =
+            self.log.manifest()?.members.len() >= REPLICATION_FACTOR && !self.mirrors.is_disk_going;
         let lacks_from = self.mirrors.peers.state(member.address)?.lacks_from;
         lacks_from.filter(|&seq| !has_witness && seq >= self.log.whole_from())
     }

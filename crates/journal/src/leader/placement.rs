@@ -10,7 +10,7 @@ pub(super) fn improve(
     mirrors: &mut Mirrors,
     term: u64,
 ) -> Option<(Vec<Member>, Reason)> {
-    if !mirrors.has_own() {
+    if !mirrors.has_own() || mirrors.stays_for_left_items(members) {
         return among_nodes(members, mirrors, term);
     }
     let mut kept: Vec<&Member> = members.iter().filter(|member| !mirrors.is_gone(member)).collect();

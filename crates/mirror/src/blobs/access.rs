@@ -98,7 +98,7 @@ impl Downloads {
         let has_room = self.known.len() < MAX_DOWNLOADS;
         let is_allowed = match (&held.readers, self.known.get_mut(&download)) {
             _ if worker == reader => true,
-            (_, Some((Stage::Checked(Some(it)), _))) if it.may_copy(held.reader_list()) => {
+            (_, Some((Stage::Checked(Some(it)), _))) if it.is_member => {
                 return self.answers.push_back(read.answer_as(self.identity.clone(), held.stored));
             }
             (None, Some((Stage::Checked(_), _))) => false,

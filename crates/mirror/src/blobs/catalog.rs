@@ -3,7 +3,11 @@
 //! The files are all the state there is. A partial one is as long as its whole blob, so the room
 //! that was promised to it survives a restart.
 
-use super::{Gate, Limits, lock, readers, spares};
+use super::{
+    Gate, Limits, lock,
+    marks::{SPARE, WAS_WHOLE},
+    readers,
+};
 use sealrun_protocol::{
     Address, BlobId,
     left::{is_tray, tray},
@@ -56,12 +60,13 @@ pub struct Catalog {
     free: Option<(u64, Duration)>,
 }
 
-/// What is yet to be done about blobs that have lost pieces.
+/// What is yet to be done about blobs that have lost pieces, or have become whole.
 #[derive(Default)]
 pub struct Damaged {
     /// Their workers and trays.
     pub to_survey: BTreeSet<Address>,
     pub to_scrub: BTreeSet<Key>,
+    pub whole_inputs: BTreeSet<Key>,
 }
 
 /// A blob's files.
@@ -73,10 +78,19 @@ pub struct Held {
     pub wants_spare: bool,
     pub folder: Arc<dyn Folder>,
     pub blob: BlobId,
-    /// As `stored` last knew them, for callers that must not wait for the disk.
-    pieces: Arc<Mutex<Pieces>>,
+    known: Arc<Mutex<Known>>,
     /// Locked while the file of its readers changes.
     pub naming: Arc<Mutex<()>>,
+}
+
+/// What a blob's file was last known to hold, for callers that must not wait for the disk.
+#[derive(Default)]
+struct Known {
+    pieces: Pieces,
+    /// Pieces in the whole blob.
+    count: u32,
+    /// See [`WAS_WHOLE`].
+    was_whole: bool,
 }
 
 /// A blob in a list of those that a mirror has.
@@ -120,27 +134,32 @@ impl Catalog {
         for worker in workers {
             let folder = catalog.folder_of(worker);
             let mut readers = readers::list(&*folder)?;
-            let mut marks = spares::list(&*folder)?;
+            let (mut spares, mut remains) = (SPARE.list(&*folder)?, WAS_WHOLE.list(&*folder)?);
             for (blob, file) in stored::list_in(&*folder)? {
                 let promised = bytes(PieceFile::count(file.len));
                 let written = if stored::is_partial(&file) { file.allocated } else { promised };
+                let was_whole = remains.remove(&blob);
                 catalog.insert((worker, blob));
                 catalog.change((worker, blob), |entry| {
                     (entry.promised, entry.written) = (promised, written);
                     entry.held.readers = readers.remove(&blob);
-                    entry.held.wants_spare = marks.remove(&blob);
+                    entry.held.wants_spare = spares.remove(&blob);
+                    lock(&entry.held.known).was_whole = was_whole;
                     if !stored::is_partial(&file) {
-                        *lock(&entry.held.pieces) = pieces(0..PieceFile::count(file.len));
+                        lock(&entry.held.known).pieces = pieces(0..PieceFile::count(file.len));
                     }
                 });
                 // A power cut may have undone its new name, and a survey passes over what is not whole.
-                if stored::is_partial(&file) && stored::has_last_piece(&*folder, blob, &file) {
+                if stored::is_partial(&file)
+                    && (was_whole || stored::has_last_piece(&*folder, blob, &file))
+                {
                     catalog.scan(worker, blob, PieceFile::count(file.len));
                 }
             }
             // A crash left these without their blobs.
             readers.iter().for_each(|(&blob, stray)| readers::remove(&*folder, blob, stray));
-            marks.into_iter().for_each(|blob| spares::remove(&*folder, blob));
+            spares.into_iter().for_each(|blob| SPARE.remove(&*folder, blob));
+            remains.into_iter().for_each(|blob| WAS_WHOLE.remove(&*folder, blob));
         }
         Ok(catalog)
     }
@@ -162,9 +181,9 @@ impl Catalog {
     /// The same, with what is known of each without asking the disk.
     pub fn stock(&self, owner: Address, from: BlobId) -> impl Iterator<Item = Stock<'_>> {
         let own = self.entries.range((owner, from)..).take_while(move |(key, _)| key.0 == owner);
-        own.map(|(_, Entry { held, promised, .. })| {
-            let count = PieceFile::count(*promised);
-            Stock { held, count, is_whole: count > 0 && covers(&lock(&held.pieces), 0..count) }
+        own.map(|(_, Entry { held, .. })| {
+            let known = lock(&held.known);
+            Stock { held, count: known.count, is_whole: known.is_whole() }
         })
     }
 
@@ -342,19 +361,16 @@ impl Catalog {
     fn insert(&mut self, (worker, blob): Key) {
         let folder = self.folder_of(worker);
         self.entries.entry((worker, blob)).or_insert_with(|| {
-            let (pieces, naming) = <(Arc<Mutex<Pieces>>, _)>::default();
-            let (known, damaged) = (pieces.clone(), self.damaged.clone());
+            let (known, naming) = <(Arc<Mutex<Known>>, _)>::default();
+            let (shared, damaged, beside) = (known.clone(), self.damaged.clone(), folder.clone());
             let stored = Stored::in_folder(folder.clone(), blob, move |it| {
-                let mut known = lock(&known);
-                if !known.iter().all(|run| covers(&it.held, run.clone())) {
-                    let mut damaged = lock(&damaged);
-                    damaged.to_survey.insert(worker);
-                    damaged.to_scrub.insert((worker, blob));
+                let has_broken = lock(&shared).update((worker, blob), it.held, &mut lock(&damaged));
+                if has_broken {
+                    let _ = WAS_WHOLE.set(&*beside, blob);
                 }
-                *known = it.held;
             });
             let held =
-                Held { stored, readers: None, wants_spare: false, folder, blob, pieces, naming };
+                Held { stored, readers: None, wants_spare: false, folder, blob, known, naming };
             Entry { held, promised: 0, written: 0, is_idle: false }
         });
     }
@@ -364,6 +380,7 @@ impl Catalog {
         let Some(entry) = self.entries.get_mut(&key) else { return };
         let (promised, unwritten) = (entry.promised, entry.unwritten());
         change(entry);
+        lock(&entry.held.known).count = PieceFile::count(entry.promised);
         self.unwritten = self.unwritten + entry.unwritten() - unwritten;
         match entry.unwritten() {
             0 => drop(self.unfinished.remove(&key)),
@@ -380,7 +397,18 @@ impl Catalog {
 impl Held {
     /// Of a partial file, none until that has been read.
     pub fn pieces(&self) -> Pieces {
-        lock(&self.pieces).clone()
+        lock(&self.known).pieces.clone()
+    }
+
+    pub fn was_whole(&self) -> bool {
+        lock(&self.known).was_whole
+    }
+
+    /// It blocks. After a failure, the next survey tries again.
+    pub fn mark_as_remains(&self) {
+        if WAS_WHOLE.set(&*self.folder, self.blob).is_ok() {
+            lock(&self.known).was_whole = true;
+        }
     }
 
     pub fn reader_list(&self) -> &[Address] {
@@ -396,9 +424,34 @@ impl Held {
         self.stored.try_remove()?;
         self.readers.iter().for_each(|it| readers::remove(&*self.folder, self.blob, it));
         if self.wants_spare {
-            spares::remove(&*self.folder, self.blob);
+            SPARE.remove(&*self.folder, self.blob);
+        }
+        if self.was_whole() {
+            WAS_WHOLE.remove(&*self.folder, self.blob);
         }
         Ok(())
+    }
+}
+
+impl Known {
+    fn is_whole(&self) -> bool {
+        self.count > 0 && covers(&self.pieces, 0..self.count)
+    }
+
+    /// Returns whether it has just ceased to be whole.
+    fn update(&mut self, key: Key, held: Pieces, damaged: &mut Damaged) -> bool {
+        let has_lost = !self.pieces.iter().all(|run| covers(&held, run.clone()));
+        let was_whole = self.is_whole();
+        self.pieces = held;
+        let has_become_whole = !was_whole && self.is_whole();
+        damaged.to_scrub.extend(has_lost.then_some(key));
+        if has_lost || has_become_whole && self.was_whole {
+            damaged.to_survey.insert(key.0);
+        } else if has_become_whole && is_tray(&key.0) {
+            damaged.whole_inputs.insert(key);
+        }
+        self.was_whole |= was_whole && has_lost;
+        was_whole && has_lost
     }
 }
 

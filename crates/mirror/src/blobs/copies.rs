@@ -3,7 +3,10 @@
 use super::{Blobs, Copying, Fetched, Want, catalog::Stock, lock, writer::unless_sync_failed};
 use crate::survey::{Holding, Name};
 use sealrun_protocol::{Address, BlobId};
-use sealrun_transfer::{pieces::Piece, wire::Urgency};
+use sealrun_transfer::{
+    pieces::Piece,
+    wire::{Spans, Urgency},
+};
 use std::{io, time::Duration};
 
 impl Blobs {
@@ -58,10 +61,26 @@ impl Blobs {
         Ok(())
     }
 
-    /// A worker that has lost pieces of a blob here since it was last returned.
+    /// A worker that has lost or regained pieces of a blob here since it was last returned.
     pub(crate) fn poll_damaged(&self) -> Option<Address> {
         let owner = lock(&self.damaged).to_survey.pop_first()?;
         self.catalog().worker_of(owner)
+    }
+
+    /// A left input that has become whole here, with its worker.
+    pub(crate) fn poll_whole_input(&self) -> Option<(Address, BlobId)> {
+        loop {
+            let (tray, blob) = lock(&self.damaged).whole_inputs.pop_first()?;
+            if let Some(worker) = self.catalog().worker_of(tray) {
+                return Some((worker, blob));
+            }
+        }
+    }
+
+    /// Notes that a partial blob is what is left of a whole one.
+    pub(crate) fn mark_as_remains(&self, owner: Address, blob: BlobId) {
+        let held = self.catalog().get(owner, blob);
+        held.inspect(|held| held.mark_as_remains());
     }
 
     /// The first `most` of the blobs of a worker and its trays that follow `after`, in order.
@@ -79,7 +98,17 @@ impl Blobs {
             };
             catalog.stock(owner, from).map(move |Stock { held, count, is_whole }| {
                 let (name, readers) = (Name::Blob(owner, held.blob), held.reader_list().to_vec());
-                Holding { name, count, is_whole, readers, wants_spare: held.wants_spare }
+                let pieces = (!is_whole).then(|| Spans::of(&held.pieces()));
+                let was_whole = (!is_whole && held.was_whole()).then_some(true);
+                Holding {
+                    name,
+                    count,
+                    is_whole,
+                    readers,
+                    wants_spare: held.wants_spare,
+                    pieces,
+                    was_whole,
+                }
             })
         };
         let all = catalog.owners(worker).flat_map(of_owner);

@@ -9,9 +9,10 @@ mod catalog;
 mod copier;
 mod copies;
 mod gate;
+mod marks;
 mod readers;
+mod rereads;
 mod server;
-mod spares;
 mod writer;
 
 pub use copier::{Copying, Fetched, Want};
@@ -23,6 +24,7 @@ use crate::Download;
 use access::Downloads;
 use catalog::{Catalog, Damaged};
 use copier::Copier;
+use rereads::Rereads;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Identity, codec, policy::Clearance, route::Delivery,
 };
@@ -61,6 +63,7 @@ pub struct Blobs {
     copier: Arc<Mutex<Copier>>,
     /// The catalog's, so that looking at it waits for no writer.
     damaged: Arc<Mutex<Damaged>>,
+    rereads: Arc<Mutex<Rereads>>,
 }
 
 impl Default for Limits {
@@ -79,7 +82,7 @@ impl Blobs {
         let downloads = Arc::new(Mutex::new(Downloads::new(identity.clone())));
         let copier = Arc::new(Mutex::new(Copier::new(identity.clone())));
         let damaged = lock(&catalog).damaged.clone();
-        Ok(Self { identity, catalog, downloads, copier, damaged })
+        Ok(Self { identity, catalog, downloads, copier, damaged, rereads: Arc::default() })
     }
 
     /// It never blocks.
@@ -224,7 +227,7 @@ impl Blobs {
     fn note_spare(&self, worker: Address, item: Item) {
         let get = |_| self.catalog().get(worker, item.blob).filter(|held| !held.wants_spare);
         if let Some(held) = item.wants_spare.filter(|&it| it).and_then(get)
-            && spares::mark(&*held.folder, item.blob).is_ok()
+            && marks::SPARE.set(&*held.folder, item.blob).is_ok()
         {
             self.catalog().set_spare(worker, item.blob);
         }

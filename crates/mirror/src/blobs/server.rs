@@ -82,6 +82,7 @@ impl BlobServer {
         let folder = blobs.catalog().folder.clone();
         let _scrub = Task::spawn(scrub_daily(folder, move || blobs.catalog().all()));
         let _rescrub = Task::spawn(scrub_damaged(self.blobs.clone()));
+        let _reread = Task::spawn(reread(self.blobs.clone()));
         let _tidy = Task::spawn(drop_unwanted(self.blobs.clone()));
         lock(&self.blobs.copier).waker = Some(self.news.clone().into());
         let mut storing = JoinSet::new();
@@ -141,6 +142,18 @@ async fn drop_unwanted(blobs: Blobs) {
         if is_due && let Err(error) = on_disk(move || blobs.drop_unwanted()).await {
             tracing::warn!(%error, "cannot delete a blob that is no longer needed");
         }
+    }
+}
+
+async fn reread(blobs: Blobs) {
+    let news = Arc::new(News::default());
+    lock(&blobs.rereads).waker = Some(news.clone().into());
+    loop {
+        while blobs.has_rereads() {
+            let blobs = blobs.clone();
+            on_disk(move || blobs.reread_some()).await;
+        }
+        news.0.notified().await;
     }
 }
 

@@ -74,6 +74,7 @@ struct Work {
     begun: Vec<Begun>,
     unfetched: Option<Vec<BlobId>>,
     wants_digest: bool,
+    reread: Option<u64>,
 }
 
 /// What those orders ask for one blob.
@@ -155,7 +156,9 @@ impl Writer {
                 |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let blank = Report { stamp, moment: self.moment, unfetched, ..Report::default() };
+            let reread = Some(self.blobs.reread(worker, work.reread));
+            let blank =
+                Report { stamp, moment: self.moment, unfetched, reread, ..Report::default() };
             let mut report = Report { listed, ..blank.clone() };
             for begun in begun {
                 let holding = match self.finish(worker, begun)? {
@@ -226,8 +229,9 @@ impl Writer {
         if order.more && self.waiting.len() < MAX_WAITING {
             return self.waiting.push(Waiting { session: id, since: now, order, data });
         }
-        let (stamp, list, changes, begun, unfetched, wants_digest) = Default::default();
-        let new = Work { from, worker, stamp, list, changes, begun, unfetched, wants_digest };
+        let (stamp, list, changes, begun, unfetched, wants_digest, reread) = Default::default();
+        let new =
+            Work { from, worker, stamp, list, changes, begun, unfetched, wants_digest, reread };
         let work = batch.sessions.entry(id).or_insert(new);
         work.from = from;
         let earlier = self.waiting.extract_if(.., |waiting| waiting.session == id);
@@ -295,6 +299,7 @@ impl Writer {
 impl Work {
     fn add(&mut self, order: Order, data: Bytes) {
         self.list = order.list.or(self.list);
+        self.reread = order.reread.or(self.reread);
         self.stamp = self.stamp.max(order.stamp);
         let mut piece = order.piece.filter(|_| data.len() <= MAX_SEALED_BYTES).zip(Some(data));
         let lists =

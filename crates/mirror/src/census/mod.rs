@@ -194,6 +194,12 @@ impl Census {
         self.peers.values().map(|peer| peer.due_at).min()
     }
 
+    /// See [`crate::Mirror::recount`].
+    pub fn recount(&mut self, since: Duration) -> bool {
+        self.peers.values_mut().filter(|peer| peer.counted_at() < since).for_each(Peer::hasten);
+        self.counted_at() >= since
+    }
+
     /// A mirror that is to be sent this worker's chain.
     pub fn poll_behind(&mut self) -> Option<(Address, Address)> {
         self.behind.pop_first()
@@ -241,7 +247,17 @@ impl Census {
             known.institute = known.institute.take().or(other.institute);
         }
         let uncounted = uncounted.map(|node| node.node.clone()).collect();
-        Report { nodes: self.nodes.clone(), uncounted, short, ..Report::default() }
+        Report {
+            nodes: self.nodes.clone(),
+            uncounted,
+            short,
+            counted_at: self.counted_at(),
+            ..Report::default()
+        }
+    }
+
+    fn counted_at(&self) -> Duration {
+        self.peers.values().map(Peer::counted_at).min().unwrap_or_default()
     }
 
     fn answer(&mut self, poll: &Poll) -> Reply {

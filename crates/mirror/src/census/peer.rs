@@ -8,6 +8,8 @@ use sealrun_protocol::{Address, Hash, codec};
 use std::{collections::BTreeMap, time::Duration};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
+/// However often the host asks.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// A poll that has gone unanswered for this long is given up for a new one.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A reply counts for this long after its poll was sent.
@@ -67,6 +69,17 @@ impl Peer {
             self.short.replace(from, page);
         }
         Some(workers)
+    }
+
+    /// When the last poll was sent that it has answered with a count.
+    pub fn counted_at(&self) -> Duration {
+        self.count.as_ref().map_or(Duration::ZERO, |count| count.asked_at)
+    }
+
+    pub fn hasten(&mut self) {
+        if let (None, Some(count)) = (&self.open, &self.count) {
+            self.due_at = count.asked_at + LEAST_PAUSE;
+        }
     }
 
     /// Whether it has just counted under this view, and the copy of its list is not empty by mistake.

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, route::MirrorInfo};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Clone, Debug, Default)]
 pub struct Report {
@@ -10,6 +10,8 @@ pub struct Report {
     pub nodes: Vec<MirrorInfo>,
     /// The nodes whose mirrors have no fresh count, this one's included.
     pub uncounted: Vec<String>,
+    /// Every other mirror has answered a poll that was sent at this tick or later.
+    pub counted_at: Duration,
     /// The workers of the whole cluster whose data cannot bear the loss of a disk. A node that is
     /// being drained speaks only of its own, and lists every worker that it holds.
     pub short: BTreeMap<Address, Short>,

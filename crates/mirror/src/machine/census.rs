@@ -32,9 +32,17 @@ impl<D: Disk> Mirror<D> {
     /// Visits every worker that is short, so call it for reports and not for each message.
     pub fn census(&self, now: Now) -> Report {
         let mut with_items = self.left.workers();
-        with_items.retain(|&worker| !self.surveyor.has_moved(worker));
+        with_items.retain(|&worker| {
+            !self.surveyor.has_moved(worker) && !self.surveyor.is_settled(worker)
+        });
         let are_registers_copied = self.registers.may_lose_a_disk();
         Report { are_registers_copied, ..self.census.report(&with_items, now.tick) }
+    }
+
+    /// Has every other mirror polled that has not been since then. Returns whether all have answered
+    /// such a poll.
+    pub fn recount(&mut self, since: Duration) -> bool {
+        self.census.recount(since)
     }
 
     /// The institute of each worker, by which the census names it.

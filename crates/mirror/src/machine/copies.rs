@@ -5,12 +5,12 @@ use super::{Mirror, access::Read};
 use crate::{
     Error,
     blobs::Blobs,
-    survey::{Answer, Ask, Holding, Message, Name, Page, Topic},
+    survey::{Answer, Ask, Details, Holding, Message, Name, Page, Topic},
 };
 use sealrun_protocol::{
     Address, Hash, Now, codec,
     limits::MAX_ENTRY_PAYLOAD_BYTES,
-    policy::{Policy, is_vouched_for, tombstone_tag},
+    policy::{Policy, tombstone_tag},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
@@ -18,17 +18,30 @@ use sealrun_storage::Disk;
 const PAGE_HOLDINGS: usize = 512;
 
 impl<D: Disk> Mirror<D> {
-    /// Whether any of the worker's blobs or left items is on fewer than a quorum of its members. That
+    /// Whether any of the worker's results, inputs or left items is on fewer than a quorum. That
     /// is assumed from any news of the members or their nodes until they have been compared.
     pub fn is_short_of_copies(&self, worker: Address) -> bool {
         self.policy_entry(worker).is_some() && self.surveyor.is_short(worker)
     }
 
+    /// The one test before this mirror gives up a worker's data: a survey since the last news has
+    /// found all of it on a quorum of the members.
     pub(super) fn are_copies_made(&self, worker: Address) -> bool {
-        // One that is not relied on has only items that the members have, or that the worker has read.
-        let after =
-            (!self.surveyor.is_relied_on(worker)).then_some(Name::Item(Hash([u8::MAX; 32])));
-        self.surveyor.is_settled(worker) || self.holdings(worker, after, 1).is_empty()
+        if self.surveyor.is_relied_on(worker) {
+            return self.surveyor.is_settled(worker);
+        }
+        // It then has only entries and items that the members have, or that the worker has read.
+        self.holdings(worker, Some(Name::Item(Hash([u8::MAX; 32]))), 1).is_empty()
+    }
+
+    /// Call it before anything rests on the last survey.
+    pub(super) fn take_news_of_blobs(&mut self, now: Now) {
+        while let Some(worker) = self.blobs.as_ref().and_then(Blobs::poll_damaged) {
+            self.surveyor.doubt(worker, now.tick);
+        }
+        while let Some((worker, blob)) = self.blobs.as_ref().and_then(Blobs::poll_whole_input) {
+            self.surveyor.handle_whole_input(worker, blob, now.tick);
+        }
     }
 
     pub(super) fn doubt_all_copies(&mut self, now: Now) {
@@ -70,18 +83,19 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn advance_surveys(&mut self, now: Now) -> Result<(), Error> {
-        while let Some(worker) = self.blobs.as_ref().and_then(Blobs::poll_damaged) {
-            self.surveyor.doubt(worker, now.tick);
-        }
+        self.take_news_of_blobs(now);
         if let Some(worker) = self.surveyor.poll_due(now.tick) {
             match self.live_policy(worker)? {
-                Some(policy) => self.surveyor.begin(worker, &policy, now.tick),
+                Some(policy) => {
+                    self.surveyor.begin(worker, &policy, self.left.all_inputs(worker), now.tick)
+                }
                 None => self.surveyor.forget(worker),
             }
         }
         let output = self.surveyor.advance(now.tick);
         if let Some(blobs) = &self.blobs {
             output.blobs.into_iter().for_each(|want| blobs.repair(want));
+            output.remains.into_iter().for_each(|(owner, blob)| blobs.mark_as_remains(owner, blob));
         }
         for (to, ask) in output.asks {
             if to == self.identity.address() {
@@ -190,7 +204,17 @@ impl<D: Disk> Mirror<D> {
             }
             &Topic::Lacking(from) => {
                 let (seqs, next) = self.store.withheld(&worker, from)?;
-                Answer::Lacking(seqs, next)
+                let mut entries = Vec::new();
+                for &seq in &seqs {
+                    let (term, bits) = self.store.withheld_from(&worker, seq)?;
+                    entries.push((term, bits.into()));
+                }
+                let details = self.store.worker(&worker).map(|log| Details {
+                    first_seq: log.first_seq(),
+                    last: (log.last.term, log.last.seq),
+                    entries,
+                });
+                Answer::Lacking(seqs, next, details)
             }
             Topic::Results(seqs) => {
                 let (tried, parcels) =
@@ -207,13 +231,7 @@ impl<D: Disk> Mirror<D> {
 
     fn holdings(&self, worker: Address, after: Option<Name>, most: usize) -> Vec<Holding> {
         let names = self.left.all_ids(worker).into_iter().map(Name::Item);
-        let item = |name| Holding {
-            name,
-            count: 0,
-            is_whole: true,
-            readers: Vec::new(),
-            wants_spare: false,
-        };
+        let item = |name| Holding::whole(name, 0);
         let mut all = Vec::from_iter(names.filter(|&name| Some(name) > after).take(most).map(item));
         if let Some(blobs) = &self.blobs {
             all.extend(blobs.holdings(worker, after, most - all.len()));
@@ -222,13 +240,14 @@ impl<D: Disk> Mirror<D> {
         all
     }
 
-    /// A blob that this mirror would not serve is no copy to count on, or to make another from.
+    /// A blob with a tombstone is no copy to count on, or to make another from. One without may be
+    /// the last of a live result, however old its list of readers is.
     fn discount_deleted(&self, worker: Address, holdings: &mut [Holding]) {
         for holding in holdings {
-            if let Name::Blob(_, blob) = holding.name {
-                let log_start = self.undeleted_since(worker, blob);
-                holding.is_whole &=
-                    log_start.is_some_and(|it| is_vouched_for(&holding.readers, it));
+            if let Name::Blob(_, blob) = holding.name
+                && self.undeleted_since(worker, blob).is_none()
+            {
+                (holding.is_whole, holding.was_whole) = (false, None);
             }
         }
     }

@@ -111,15 +111,19 @@ impl<D: Disk> Mirror<D> {
             }
             _ => None,
         };
+        let may_retire = match &call {
+            ToMirror::Retire(ballot, to, _) => self.may_retire(caller, (ballot.term, to), now)?,
+            _ => false,
+        };
         let policy_entry = self.policy_entry(caller);
         let mut context = Call {
             store: &mut self.store,
             gate: &self.gate,
-            mirror: self.identity.address(),
             caller,
             number,
             room,
             is_repair: self.space.is_repairing(&caller),
+            may_retire,
             restore: self.restore,
         };
         let Some((answer, data)) = served.or(context.serve(call, &delivery.data)?) else {

@@ -86,6 +86,11 @@ impl<D: Disk> Mirror<D> {
         tell: Tell,
         now: Now,
     ) -> Result<(), Error> {
+        if matches!(tell, Tell::Parcels(..)) {
+            // The fill may end before it has the results of these entries.
+            self.surveyor.forget(worker);
+            self.surveyor.doubt(worker, now.tick);
+        }
         let (room, left_quota) =
             (self.space.room_for_fill(&self.store, &worker), self.settings.left);
         let shelves = Shelves { store: &mut self.store, left: &mut self.left, room, left_quota };

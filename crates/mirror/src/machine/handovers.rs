@@ -176,20 +176,49 @@ impl<D: Disk> Mirror<D> {
         }
     }
 
-    /// The blobs go first and the log at a later call, so that a crash leaves no blob that nobody looks after.
+    /// Whether the log may go at its worker's word, who knows nothing of left items, and may be wrong
+    /// about what a newcomer was given.
+    pub(super) fn may_retire(
+        &mut self,
+        worker: Address,
+        (term, successors): (u64, &[Address]),
+        now: Now,
+    ) -> Result<bool, Error> {
+        // A worker of an earlier release keeps no chain, without which the successors cannot be asked.
+        let Some(acceptor) = self.store.acceptor(&worker) else { return Ok(true) };
+        let set = acceptor.chain().newest();
+        if acceptor.needs_copy(self.identity.address())
+            || term < self.holding(worker).term
+            || !successors.iter().all(|&it| set.names(it))
+        {
+            return Ok(false);
+        } else if !self.surveyor.is_relied_on(worker) {
+            return Ok(true);
+        }
+        self.surveyor.hurry(worker, now.tick);
+        self.drop_all_but_the_log(worker, now)
+    }
+
+    /// Returns whether only the log is left. That goes last, so that a crash leaves nothing that
+    /// nobody looks after.
+    fn drop_all_but_the_log(&mut self, worker: Address, now: Now) -> Result<bool, Error> {
+        self.take_news_of_blobs(now);
+        if !self.are_copies_made(worker) || self.store.is_blocked() {
+            return Ok(false);
+        }
+        self.left.drop(&mut self.store, worker, |_| true)?;
+        self.name_left_inputs();
+        Ok(!self.blobs.as_ref().is_some_and(|blobs| blobs.give_up(worker)))
+    }
+
     fn drop_copy(&mut self, worker: Address, now: Now) -> Result<(), Error> {
-        let is_spare = self.are_copies_made(worker)
-            && !self.fills.has(worker)
-            && !self.was_called_lately(worker, now)
-            && !self.store.is_blocked();
+        let is_spare = !self.fills.has(worker) && !self.was_called_lately(worker, now);
         let acceptor = self.store.acceptor(&worker).filter(|_| is_spare);
         let Some(acceptor) = acceptor.filter(|it| !it.needs_copy(self.identity.address())) else {
             return Ok(());
         };
         let successors = acceptor.chain().newest().addresses().collect();
-        self.left.drop(&mut self.store, worker, |_| true)?;
-        self.name_left_inputs();
-        if self.blobs.as_ref().is_some_and(|blobs| blobs.give_up(worker)) {
+        if !self.drop_all_but_the_log(worker, now)? {
             return Ok(());
         }
         tracing::debug!(%worker, "dropping a log that has moved to other mirrors");

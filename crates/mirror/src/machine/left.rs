@@ -36,7 +36,7 @@ impl<D: Disk> Mirror<D> {
             // It cannot say who may leave what, and the other members may.
             Some((policy, _)) if policy.rules.are_unknown => return self.reject(),
             Some((policy, _)) => {
-                (self.take(item, u64::MAX, &policy, now)?, policy.version, members_in(&policy))
+                (self.take(item, &policy, now)?, policy.version, members_in(&policy))
             }
             None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
         };
@@ -72,37 +72,40 @@ impl<D: Disk> Mirror<D> {
         }
     }
 
-    /// Takes another mirror's items on the same terms as a user's, each for the time that it has left.
+    /// Takes another mirror's items without judging them, each for the time that it has left.
     pub(super) fn take_copies(
         &mut self,
         worker: Address,
         items: Vec<(Item, u64)>,
         now: Now,
     ) -> Result<(), Error> {
-        let known = self.held_policy(worker)?.filter(|(policy, _)| !policy.rules.are_unknown);
-        let Some((policy, _)) = known else { return Ok(()) };
+        let Some((policy, _)) = self.held_policy(worker)? else { return Ok(()) };
+        let mirrors = policy.seats().chain(policy.former()).count();
         for (item, left_ms) in items {
-            if item.cover.worker == worker
-                && item.cover.blobs.len() <= MAX_BLOBS
-                && item.is_genuine()
+            let room = self.space.room_for_fill(&self.store, &Left::log_of(worker));
+            if self.takes_items(worker, &policy)
+                && !self.store.is_blocked()
+                && !self.left.has(worker, item.id())
+                && self.left.may_copy(worker, &item, self.settings.left, mirrors, room)
             {
-                self.take(item, left_ms, &policy, now)?;
+                let is_excess =
+                    !item.cover.blobs.is_empty() && self.limit_for(&item, now).is_some();
+                self.left.keep(&mut self.store, item, left_ms, is_excess)?;
             }
         }
+        self.name_left_inputs();
         Ok(())
     }
 
-    fn take(
-        &mut self,
-        item: Item,
-        most_ms: u64,
-        policy: &Policy,
-        now: Now,
-    ) -> Result<Answer, Error> {
+    /// The next set gets only the items that came before the seal.
+    fn takes_items(&self, worker: Address, policy: &Policy) -> bool {
+        policy.names(self.identity.address()) && !self.is_sealed_in(worker, policy)
+    }
+
+    fn take(&mut self, item: Item, policy: &Policy, now: Now) -> Result<Answer, Error> {
         let worker = item.cover.worker;
         let own = self.rules_for(worker, &policy.rules, item.user.address())?;
-        // The next set gets only the items that came before the seal.
-        if !policy.names(self.identity.address()) || self.is_sealed_in(worker, policy) {
+        if !self.takes_items(worker, policy) {
             return Ok(Answer::Elsewhere);
         } else if own.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);
@@ -110,22 +113,27 @@ impl<D: Disk> Mirror<D> {
             return Ok(Answer::OtherEpoch);
         } else if item.cover.grant.is_some_and(|it| own.has_replaced(item.user.address(), it)) {
             return Ok(Answer::OtherGrant);
-        } else if self.left.has(worker, item.id()) {
+        } else if self.left.has_admitted(worker, item.id()) {
             return Ok(Answer::Kept);
+        } else if let Some(limit) = self.limit_for(&item, now) {
+            return Ok(Answer::Full(limit));
         }
+        self.left.keep(&mut self.store, item, u64::MAX, false)?;
+        self.name_left_inputs();
+        Ok(Answer::Kept)
+    }
+
+    /// The limit that a user's new item would exceed.
+    fn limit_for(&self, item: &Item, now: Now) -> Option<Limit> {
+        let worker = item.cover.worker;
         let is_short = |log| match item.cover.cancels {
-            true => self.space.room_for(&self.store, &log) < Some(codec::encoded_len(&item) as u64),
+            true => self.space.room_for(&self.store, &log) < Some(codec::encoded_len(item) as u64),
             false => self.space.is_short(&self.store, &log),
         };
         let spare_bytes = self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick));
         let short = [worker, Left::log_of(worker)].into_iter().any(is_short).then_some(Limit::Room);
         let (quota, room) = (self.settings.left, self.gate.room(worker));
-        if let Some(limit) = self.left.obstacle(&item, quota, spare_bytes, room).or(short) {
-            return Ok(Answer::Full(limit));
-        }
-        self.left.keep(&mut self.store, item, most_ms)?;
-        self.name_left_inputs();
-        Ok(Answer::Kept)
+        self.left.obstacle(item, quota, spare_bytes, room).or(short)
     }
 }
 

@@ -39,6 +39,22 @@ impl<D: Disk> Store<D> {
         Ok((lacking, seqs.next()))
     }
 
+    /// An entry's term, and a bit for each result that it lacks and that has not been released.
+    pub fn withheld_from(&mut self, worker: &Address, seq: u64) -> Result<(u64, Vec<u8>), Error> {
+        let (Some(at), mut bytes) = (self.locate(worker, seq), Vec::new()) else {
+            return Ok(Default::default());
+        };
+        let (entry, rows) = self.rows(at, &mut bytes)?;
+        let mut bits = vec![0; rows.len().div_ceil(8)];
+        for (row, index) in rows.iter().zip(0u16..) {
+            let is_erased =
+                self.results(worker).is_some_and(|it| it.erased.contains_key(&(seq, index)));
+            bits[usize::from(index / 8)] |=
+                u8::from(row.is_withheld() && !is_erased) << (index % 8);
+        }
+        Ok((entry.term, bits))
+    }
+
     /// As many of these entries as one datagram holds, and their parcels.
     pub fn read_parcels(
         &mut self,

@@ -1,7 +1,7 @@
 //! What mirrors ask and tell each other about their copies. Each message is signed by its sender,
 //! and names its recipient.
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Encode, bytes::ByteVec};
 use sealrun_protocol::{
     Address, BlobId, Envelope, Hash, Identity, KeyProof, Label, Signature, codec,
     handover::SetId,
@@ -9,6 +9,7 @@ use sealrun_protocol::{
     policy::Version,
     route::{Datagram, Route},
 };
+use sealrun_transfer::wire::Spans;
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -76,14 +77,26 @@ pub enum Answer {
     /// How many of the IDs were tried, and each item with the milliseconds that it has left.
     #[n(4)]
     Items(#[n(0)] u32, #[n(1)] Vec<(Item, u64)>),
-    /// With the entry from which to go on, if there are more.
+    /// With the entry from which to go on, if there are more. An earlier release gives no details.
     #[n(5)]
-    Lacking(#[n(0)] Vec<u64>, #[n(1)] Option<u64>),
+    Lacking(#[n(0)] Vec<u64>, #[n(1)] Option<u64>, #[n(2)] Option<Details>),
     /// How many of the entries were tried, and their parcels.
     #[n(6)]
     Results(#[n(0)] u32, #[cbor(n(1), with = "minicbor::bytes")] Vec<u8>),
     #[n(7)]
     Deleted(#[n(0)] u64),
+}
+
+/// Just which small results a log lacks.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Details {
+    #[n(0)]
+    pub first_seq: u64,
+    #[n(1)]
+    pub last: Version,
+    /// For each entry in the list, its term and a bit for each result that is withheld.
+    #[n(2)]
+    pub entries: Vec<(u64, ByteVec)>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -112,6 +125,12 @@ pub struct Holding {
     /// Every member should have it.
     #[n(4)]
     pub wants_spare: bool,
+    /// What it has of a blob that is not whole.
+    #[n(5)]
+    pub pieces: Option<Spans>,
+    /// Some copy was whole once, so this is no upload that has yet to end.
+    #[n(6)]
+    pub was_whole: Option<bool>,
 }
 
 /// Items come first, since a mirror takes a left input only once it has an item that names it.
@@ -140,6 +159,13 @@ impl Message {
         key.verify(Label::Survey, &Hash::of(body).0, &signature).ok()?;
         let (recipient, message): (Address, _) = codec::decode(body).ok()?;
         (recipient == own).then(|| (key.address(), message))
+    }
+}
+
+impl Holding {
+    pub fn whole(name: Name, count: u32) -> Self {
+        let (readers, wants_spare, pieces, was_whole) = Default::default();
+        Self { name, count, is_whole: true, readers, wants_spare, pieces, was_whole }
     }
 }
 

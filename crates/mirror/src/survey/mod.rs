@@ -8,14 +8,16 @@
 mod message;
 mod peers;
 mod plan;
+mod results;
 mod round;
 
-pub use message::{Answer, Ask, Holding, Message, Name, Page, Topic};
+pub use message::{Answer, Ask, Details, Holding, Message, Name, Page, Topic};
 pub use round::{Outcome, Parties, Round};
 
 use crate::blobs::Want;
 use peers::{Peers, Seats};
-use sealrun_protocol::{Address, Hash, Rng, backoff, policy::Policy, route::LinkEvent};
+use round::Past;
+use sealrun_protocol::{Address, BlobId, Hash, Rng, backoff, policy::Policy, route::LinkEvent};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -26,6 +28,8 @@ const EVERY: Duration = Duration::from_secs(3600);
 const GRACE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(120);
+/// After so many rounds that found things no better, some 7 s, a repair may be stuck.
+const PATIENT_ROUNDS: u32 = 3;
 const MAX_ROUNDS: usize = 32;
 /// Between the beginnings of two rounds, whose signatures share a thread with the commits.
 const PACE: Duration = Duration::from_millis(5);
@@ -44,9 +48,13 @@ pub struct Surveyor {
 #[derive(Default)]
 struct Watched {
     seats: Seats,
-    /// How many blobs and left items lack a copy. `None` until a round has ended since the last news.
+    /// How many blobs, left items and entries lack a copy. `None` until a round has ended since the last news.
     short: Option<u64>,
     settled: Option<Hash>,
+    /// The digest of the last round, if that found anything short.
+    unsettled: Option<Hash>,
+    /// The left inputs that had been announced when the last round began.
+    announced: BTreeSet<BlobId>,
     has_moved: bool,
     due_at: Duration,
     /// Rounds in a row that have found things no better.
@@ -59,6 +67,8 @@ pub struct Output {
     /// Each with the mirror to ask, which may be this one.
     pub asks: Vec<(Address, Ask)>,
     pub blobs: Vec<Want>,
+    /// Partial blobs of this mirror's, each with its owner, of which some copy was whole once.
+    pub remains: Vec<(Address, BlobId)>,
 }
 
 impl Surveyor {
@@ -85,9 +95,18 @@ impl Surveyor {
 
     /// Another mirror has found copies short, so this one may have missed a source.
     pub fn hasten(&mut self, worker: Address, now: Duration) {
-        let is_late = self.workers.get(&worker).is_some_and(|it| it.due_at > now + LONGEST_RETRY);
-        if is_late && !self.rounds.contains_key(&worker) {
-            self.schedule(worker, now + GRACE);
+        self.look_again(worker, LONGEST_RETRY, now);
+    }
+
+    /// The worker waits to retire this mirror, so a shortage is looked at again soon.
+    pub fn hurry(&mut self, worker: Address, now: Duration) {
+        self.look_again(worker, GRACE, now);
+    }
+
+    /// A round passes over an upload that has yet to end, and the members may have changed under it.
+    pub fn handle_whole_input(&mut self, worker: Address, blob: BlobId, now: Duration) {
+        if self.workers.get(&worker).is_some_and(|it| it.announced.contains(&blob)) {
+            self.doubt(worker, now);
         }
     }
 
@@ -113,14 +132,22 @@ impl Surveyor {
         self.due.pop_first().map(|(_, worker)| worker)
     }
 
-    pub fn begin(&mut self, worker: Address, policy: &Policy, now: Duration) {
+    pub fn begin(
+        &mut self,
+        worker: Address,
+        policy: &Policy,
+        announced: BTreeSet<BlobId>,
+        now: Duration,
+    ) {
         let watched = self.workers.entry(worker).or_default();
-        watched.seats = Seats::of(policy);
+        (watched.seats, watched.announced) = (Seats::of(policy), announced);
         let Some(parties) = self.peers.parties(self.own, &watched.seats, now) else {
             return self.end(worker, Outcome::Unanswered, now);
         };
         let (names, rng) = ([self.own, worker], &mut self.rng);
-        self.rounds.insert(worker, Round::new(names, policy, parties, watched.settled, rng));
+        let stuck = watched.unsettled.filter(|_| watched.retries >= PATIENT_ROUNDS);
+        let past = Past { settled: watched.settled, stuck };
+        self.rounds.insert(worker, Round::new(names, policy, parties, past, rng));
     }
 
     pub fn expects(&self, from: Address, worker: Address, nonce: u64) -> bool {
@@ -136,7 +163,7 @@ impl Surveyor {
     pub fn advance(&mut self, now: Duration) -> Output {
         let mut output = Output::default();
         for round in self.rounds.values_mut() {
-            if let Some(ask) = round.poll_ask(&mut output.blobs, now) {
+            if let Some(ask) = round.poll_ask(&mut output, now) {
                 output.asks.extend(round.waiting().iter().map(|&to| (to, ask.clone())));
             }
         }
@@ -179,9 +206,11 @@ impl Surveyor {
         let (short, settled) = match outcome {
             Outcome::Settled(digest) => (Some(0), Some(digest)),
             Outcome::Moved { .. } => (Some(0), None),
-            Outcome::Short(count) => (Some(count), None),
+            Outcome::Short(count, _) => (Some(count), None),
             Outcome::Unanswered => (None, watched.settled),
         };
+        watched.unsettled =
+            if let Outcome::Short(_, digest) = outcome { Some(digest) } else { None };
         if short.is_some() && short < watched.short {
             watched.retries = 0;
         }
@@ -190,6 +219,13 @@ impl Surveyor {
         watched.has_moved = outcome == Outcome::Moved { by_member: true };
         watched.retries = if short == Some(0) { 0 } else { watched.retries.saturating_add(1) };
         self.schedule(worker, now + if short == Some(0) { EVERY } else { retry });
+    }
+
+    fn look_again(&mut self, worker: Address, unless_within: Duration, now: Duration) {
+        let is_late = self.workers.get(&worker).is_some_and(|it| it.due_at > now + unless_within);
+        if is_late && !self.rounds.contains_key(&worker) {
+            self.schedule(worker, now + GRACE);
+        }
     }
 
     fn schedule(&mut self, worker: Address, at: Duration) {

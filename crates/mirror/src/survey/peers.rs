@@ -92,8 +92,8 @@ impl Peers {
     pub fn parties(&mut self, own: Address, seats: &Seats, now: Duration) -> Option<Parties> {
         let members = seats.members.iter().map(|seat| seat.0).collect();
         let mut parties = Parties { members, needed: [own].into(), ..Parties::default() };
-        // A mirror cannot check a piece, so a lab's own believes none of the relay's.
-        let is_labs_own = seats.all().any(|seat| *seat == Seat(own, None));
+        // A mirror cannot check a piece, so a lab's own takes nothing from the relay's.
+        let is_labs_own = seats.members.contains(&Seat(own, None));
         let is_trusted = |seat: &&Seat| seat.1.is_none() || !is_labs_own;
         for seat @ &Seat(mirror, _) in seats.all().filter(is_trusted) {
             if mirror == own || self.is_lost(seat) {

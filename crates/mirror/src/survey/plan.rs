@@ -1,13 +1,19 @@
 //! Works out from the mirrors' pages what is short of copies, and which of it this mirror fetches.
 //!
-//! Each member reads the same pages and ranks the takers alike, so they need no leader.
+//! Each member reads the same pages and ranks the takers alike, so they need no leader. If that gets
+//! nowhere, every member tries.
 
 use super::{Holding, Name, Page};
 use crate::blobs::Want;
-use sealrun_protocol::{Address, BlobId, Hash, left::is_tray, policy::date_of, quorum};
+use sealrun_protocol::{
+    Address, BlobId, Hash,
+    left::is_tray,
+    policy::{date_of, is_vouched_for},
+    quorum,
+};
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
-    pieces::pieces,
+    pieces::{Pieces, covers, pieces},
     replicator::holder_rank,
     wire::{Item, Readers, Retention, Urgency},
 };
@@ -19,16 +25,37 @@ pub struct Plan {
     /// The blobs among those.
     pub short_blobs: Vec<BlobId>,
     pub blobs: Vec<Want>,
+    /// This mirror's partial copies that it has yet to mark as the remains of whole ones.
+    pub remains: Vec<(Address, BlobId)>,
     /// By the mirror to ask for them.
     pub items: BTreeMap<Address, Vec<Hash>>,
     /// Where the next pages begin, unless these were the last.
     pub next: Option<Name>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub own: Address,
+    pub members: &'a [Address],
+    /// No reader is served a copy whose list is older than this entry.
+    pub log_start: u64,
+    /// Nothing has changed for several rounds.
+    pub is_stuck: bool,
+}
+
+/// What the mirrors have under one name.
+struct Copies<'a> {
+    name: Name,
+    all: BTreeMap<Address, &'a Holding>,
+    /// The most pieces that any says it has. A file that was cut short looks whole to its own mirror.
+    count: u32,
+}
+
 impl Plan {
-    /// A quorum of the `members` is to hold all that any page lists as whole. A missing spare copy
-    /// is fetched too, but does not count as short.
-    pub fn new(own: Address, members: &[Address], pages: &BTreeMap<Address, Page>) -> Self {
+    /// A quorum of the members is to hold all that any page lists as whole, or as once whole. A
+    /// missing spare copy is fetched too, but does not count as short.
+    pub fn new(terms: Terms, pages: &BTreeMap<Address, Page>) -> Self {
+        let Terms { own, members, log_start, is_stuck } = terms;
         let unfinished = pages.values().filter(|page| !page.is_last);
         let next = unfinished.filter_map(|page| Some(page.holdings.last()?.name)).min();
         let mut all = BTreeMap::<Name, BTreeMap<Address, &Holding>>::new();
@@ -39,55 +66,40 @@ impl Plan {
         }
         let mut plan = Self { next, ..Self::default() };
         let mut unheld = Vec::new();
-        for (name, copies) in all {
-            // A file that was cut short looks whole to its own mirror.
-            let count = copies.values().map(|it| it.count).max().unwrap_or(0);
-            let whole = copies.iter().filter(|(_, it)| it.is_whole && it.count == count);
-            let sources = Vec::from_iter(whole.map(|(&mirror, _)| mirror));
+        for (name, all) in all {
+            let count = all.values().map(|it| it.count).max().unwrap_or(0);
+            let copies = Copies { name, all, count };
+            let sources = copies.sources(log_start);
             let held = sources.iter().filter(|it| members.contains(it)).count();
             let lacking = quorum::size(members.len()).saturating_sub(held);
-            let Some(&first) = sources.first() else { continue };
-            let wants_spare = copies.values().any(|it| it.wants_spare);
-            let want = |urgency| {
-                let Name::Blob(owner, blob) = name else { return None };
-                let lists = copies.values().map(|it| &it.readers);
-                let newest = lists.max_by_key(|list| list.first().map(date_of));
-                Some(Want {
-                    owner,
-                    item: Item {
-                        blob,
-                        count,
-                        retention: Retention::Keep,
-                        readers: None,
-                        overdraft: None,
-                        wants_spare: wants_spare.then_some(true),
-                    },
-                    pieces: pieces(0..count),
-                    sources: sources.clone(),
-                    readers: newest.and_then(|list| Readers::new(list)),
-                    urgency,
-                })
+            let Some(&first) = sources.first() else {
+                plan.save_remains(terms, &copies);
+                continue;
             };
+            let want = |urgency| copies.want(pieces(0..count), sources.clone(), urgency);
             if lacking == 0 {
-                if wants_spare && members.contains(&own) && !sources.contains(&own) {
-                    plan.blobs.extend(want(Urgency::Spare));
+                if members.contains(&own) && !sources.contains(&own) {
+                    // A whole copy lacks only the newer list of readers.
+                    let is_whole = copies.all.get(&own).is_some_and(|it| it.is_whole);
+                    let spare = copies.wants_spare().then_some(Urgency::Spare);
+                    plan.blobs.extend(is_whole.then_some(Urgency::Repair).or(spare).and_then(want));
                 }
-                if let (Name::Item(id), false) = (name, copies.contains_key(&own)) {
+                if let (Name::Item(id), false) = (name, copies.all.contains_key(&own)) {
                     unheld.push((first, id));
                 }
                 continue;
             }
-            plan.short += 1;
+            plan.note_short(name);
             let has_room = |mirror: &Address| {
                 let room = pages.get(mirror).map(|page| page.room);
-                copies.contains_key(mirror) || room >= Some(u64::from(count) * SLOT_BYTES as u64)
+                copies.all.contains_key(mirror)
+                    || room >= Some(u64::from(count) * SLOT_BYTES as u64)
             };
             let takers = members.iter().copied().filter(|it| !sources.contains(it) && has_room(it));
             let mut takers = Vec::from_iter(takers);
             if let Name::Blob(_, blob) = name {
-                plan.short_blobs.push(blob);
-                takers.sort_by_key(|&it| (!copies.contains_key(&it), holder_rank(blob, it)));
-                takers.truncate(lacking);
+                takers.sort_by_key(|&it| (!copies.all.contains_key(&it), holder_rank(blob, it)));
+                takers.truncate(if is_stuck { members.len() } else { lacking });
             }
             match name {
                 _ if !takers.contains(&own) => {}
@@ -100,6 +112,83 @@ impl Plan {
             unheld.into_iter().for_each(|(from, id)| plan.items.entry(from).or_default().push(id));
         }
         plan
+    }
+
+    fn note_short(&mut self, name: Name) {
+        self.short += 1;
+        if let Name::Blob(_, blob) = name {
+            self.short_blobs.push(blob);
+        }
+    }
+
+    /// For a blob with no whole copy. Every member gathers what is left, which may be all of it.
+    /// It stays short for them until it is whole, but a mirror that has left is then free to go.
+    fn save_remains(&mut self, Terms { own, members, .. }: Terms, copies: &Copies) {
+        let is_remnant = |it: &&Holding| it.is_whole || it.was_whole == Some(true);
+        let (Name::Blob(owner, blob), true) = (copies.name, copies.all.values().any(is_remnant))
+        else {
+            return;
+        };
+        let left: Pieces = copies.all.keys().flat_map(|&mirror| copies.pieces_on(mirror)).collect();
+        let has_all = |mirror| {
+            let held = copies.pieces_on(mirror);
+            left.iter().all(|run| covers(&held, run.clone()))
+        };
+        let is_marked = |mirror| copies.all.get(&mirror).is_some_and(is_remnant);
+        if !members.contains(&own) {
+            let keepers = members.iter().filter(|&&it| has_all(it) && is_marked(it)).count();
+            if !left.is_empty() && keepers < quorum::size(members.len()) {
+                self.note_short(copies.name);
+            }
+            return;
+        }
+        self.note_short(copies.name);
+        self.remains.extend((!is_marked(own)).then_some((owner, blob)));
+        if !has_all(own) {
+            let others = copies.all.keys().copied().filter(|&mirror| mirror != own);
+            self.blobs.extend(copies.want(left, others.collect(), Urgency::Repair));
+        }
+    }
+}
+
+impl Copies<'_> {
+    /// The mirrors with whole copies. Those that readers would be refused count only if all would.
+    fn sources(&self, log_start: u64) -> Vec<Address> {
+        let whole = || self.all.iter().filter(|(_, it)| it.is_whole && it.count == self.count);
+        let is_served = |it: &Holding| is_vouched_for(&it.readers, log_start);
+        let is_any_served = whole().any(|(_, it)| is_served(it));
+        whole()
+            .filter(|(_, it)| is_served(it) == is_any_served)
+            .map(|(&mirror, _)| mirror)
+            .collect()
+    }
+
+    fn pieces_on(&self, mirror: Address) -> Pieces {
+        match self.all.get(&mirror) {
+            Some(Holding { is_whole: true, count, .. }) => pieces(0..*count),
+            Some(Holding { pieces: Some(spans), .. }) => spans.pieces(),
+            _ => Pieces::new(),
+        }
+    }
+
+    fn wants_spare(&self) -> bool {
+        self.all.values().any(|it| it.wants_spare)
+    }
+
+    fn want(&self, pieces: Pieces, sources: Vec<Address>, urgency: Urgency) -> Option<Want> {
+        let Name::Blob(owner, blob) = self.name else { return None };
+        let lists = self.all.values().map(|it| &it.readers);
+        let newest = lists.max_by_key(|list| list.first().map(date_of));
+        let item = Item {
+            blob,
+            count: self.count,
+            retention: Retention::Keep,
+            readers: None,
+            overdraft: None,
+            wants_spare: self.wants_spare().then_some(true),
+        };
+        let readers = newest.and_then(|list| Readers::new(list));
+        Some(Want { owner, item, pieces, sources, readers, urgency })
     }
 }
 
@@ -114,19 +203,15 @@ mod tests {
     }
 
     fn page(blobs: &[u8], is_last: bool, room: u64) -> Page {
-        let holding = |&blob| Holding {
-            name: name(blob),
-            count: 1,
-            is_whole: true,
-            readers: vec![],
-            wants_spare: false,
-        };
+        let holding = |&blob| Holding::whole(name(blob), 1);
         Page { holdings: blobs.iter().map(holding).collect(), is_last, room }
     }
 
     fn plans(pages: [Page; 3]) -> [Plan; 3] {
         let pages = MEMBERS.into_iter().zip(pages).collect();
-        MEMBERS.map(|own| Plan::new(own, &MEMBERS, &pages))
+        MEMBERS.map(|own| {
+            Plan::new(Terms { own, members: &MEMBERS, log_start: 0, is_stuck: false }, &pages)
+        })
     }
 
     #[test]
@@ -142,13 +227,7 @@ mod tests {
 
     #[test]
     fn the_taker_of_a_left_input_also_takes_the_items_that_it_lacks() {
-        let holding = |name, count| Holding {
-            name,
-            count,
-            is_whole: true,
-            readers: vec![],
-            wants_spare: false,
-        };
+        let holding = Holding::whole;
         let (id, tray) = (Hash([7; 32]), sealrun_protocol::left::tray(MEMBERS[0], MEMBERS[1]));
         let (item, input) =
             (holding(Name::Item(id), 0), holding(Name::Blob(tray, BlobId([1; 16])), 1));

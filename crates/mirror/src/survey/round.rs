@@ -1,9 +1,17 @@
-//! One survey of one worker's data: it asks for digests, then for pages, and then for the left items
-//! and small results that this mirror should have.
+//! One survey of one worker's data: it asks for digests, then for pages of blobs and left items, and
+//! then which small results each mirror lacks. It fetches what this mirror should have as it goes.
 
-use super::{Answer, Ask, Name, Topic, plan::Plan};
-use crate::blobs::Want;
-use sealrun_protocol::{Address, Hash, Rng, codec, left::MAX_ITEMS, policy::Policy, quorum};
+use super::{
+    Answer, Ask, Name, Output, Topic,
+    plan::{Plan, Terms},
+    results::Lists,
+};
+use sealrun_protocol::{
+    Address, Hash, Rng, codec,
+    left::MAX_ITEMS,
+    policy::{Policy, Version},
+    quorum,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -18,7 +26,7 @@ const TRIES: u32 = 4;
 /// Who takes part. It need not come from a policy: any set can be filled from any other.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Parties {
-    /// A quorum of these is to hold each blob and left item. It includes those that are lost.
+    /// A quorum of these is to hold each result, input and left item. It includes those that are lost.
     pub members: Vec<Address>,
     /// The round fails unless each of these answers.
     pub needed: BTreeSet<Address>,
@@ -30,13 +38,21 @@ pub struct Parties {
 pub enum Outcome {
     /// With the digest of what everybody held.
     Settled(Hash),
-    /// So many were short of copies as the round began.
-    Short(u64),
+    /// So many were short of copies as the round began, again with the digest.
+    Short(u64, Hash),
     /// The worker no longer relies on this mirror. Only a member knows that it is no former one either.
     Moved {
         by_member: bool,
     },
     Unanswered,
+}
+
+/// The digests of earlier rounds.
+#[derive(Clone, Copy)]
+pub struct Past {
+    pub settled: Option<Hash>,
+    /// Of the last one, if several in a row have found things no better.
+    pub stuck: Option<Hash>,
 }
 
 pub struct Round {
@@ -47,13 +63,18 @@ pub struct Round {
     answers: BTreeMap<Address, Answer>,
     tries: u32,
     ask_at: Duration,
-    /// Of the last round that was settled, and then of this one.
-    digest: Option<Hash>,
+    past: Past,
+    digest: Hash,
+    /// If the fetch of a spare copy fails, the next round must not skip the pages.
+    has_fetched: bool,
+    log_start: u64,
     next_page: Option<Name>,
     items: BTreeMap<Address, Vec<Hash>>,
     /// Entries that lack their small results, and where to look for more.
     lacking: Vec<u64>,
     lacking_from: Option<u64>,
+    /// Where this mirror's log ended at first. A busy one's present end would never be reached.
+    end: Option<Version>,
     short: u64,
     pub outcome: Option<Outcome>,
 }
@@ -61,9 +82,9 @@ pub struct Round {
 impl Round {
     pub fn new(
         [own, worker]: [Address; 2],
-        &Policy { version, set, .. }: &Policy,
+        &Policy { version, set, first_seq, .. }: &Policy,
         parties: Parties,
-        settled: Option<Hash>,
+        past: Past,
         rng: &mut Rng,
     ) -> Self {
         Self {
@@ -74,11 +95,15 @@ impl Round {
             answers: BTreeMap::new(),
             tries: 0,
             ask_at: Duration::ZERO,
-            digest: settled,
+            past,
+            digest: Hash::default(),
+            has_fetched: false,
+            log_start: first_seq.unwrap_or(0),
             next_page: None,
             items: BTreeMap::new(),
             lacking: Vec::new(),
             lacking_from: None,
+            end: None,
             short: 0,
             outcome: None,
         }
@@ -96,12 +121,13 @@ impl Round {
     /// It must be [expected](Self::expects). The caller stores any items or results in it.
     pub fn handle_answer(&mut self, from: Address, answer: Answer, now: Duration) {
         self.waiting.remove(&from);
+        let [by_member, is_member] = [from, self.own].map(|it| self.parties.members.contains(&it));
         match answer {
-            Answer::Moved => {
-                self.outcome =
-                    Some(Outcome::Moved { by_member: self.parties.members.contains(&from) })
+            Answer::Moved if by_member || is_member => {
+                self.outcome = Some(Outcome::Moved { by_member })
             }
-            Answer::Nothing => {}
+            // One former member may be retired before another.
+            Answer::Moved | Answer::Nothing => {}
             answer => _ = self.answers.insert(from, answer),
         }
         if self.waiting.is_empty() {
@@ -110,7 +136,7 @@ impl Round {
     }
 
     /// Returns a question for all that are [waiting](Self::waiting), and adds the blobs to fetch.
-    pub fn poll_ask(&mut self, blobs: &mut Vec<Want>, now: Duration) -> Option<Ask> {
+    pub fn poll_ask(&mut self, output: &mut Output, now: Duration) -> Option<Ask> {
         if now < self.ask_at || self.outcome.is_some() {
             return None;
         }
@@ -120,7 +146,7 @@ impl Round {
             self.outcome = (!self.waiting.is_empty()).then_some(Outcome::Unanswered);
         }
         if self.waiting.is_empty() {
-            let (topic, to) = self.take_answers(blobs).or_else(|| self.next_topic())?;
+            let (topic, to) = self.take_answers(output).or_else(|| self.next_topic())?;
             (self.ask.topic, self.waiting, self.tries) = (topic, to, 0);
             self.ask.nonce = self.ask.nonce.wrapping_add(1);
         }
@@ -133,7 +159,7 @@ impl Round {
     }
 
     /// Returns the question that they call for, if any.
-    fn take_answers(&mut self, blobs: &mut Vec<Want>) -> Option<(Topic, BTreeSet<Address>)> {
+    fn take_answers(&mut self, output: &mut Output) -> Option<(Topic, BTreeSet<Address>)> {
         let answers = mem::take(&mut self.answers);
         let tried = answers.values().filter_map(|answer| match answer {
             Answer::Items(tried, _) | Answer::Results(tried, _) => Some(*tried as usize),
@@ -142,14 +168,11 @@ impl Round {
         let tried = tried.min();
         match &self.ask.topic {
             Topic::Digest => {
-                let digest = Hash::of(&codec::encode(&(&self.parties.members, &answers)));
+                self.digest = Hash::of(&codec::encode(&(&self.parties.members, &answers)));
                 self.parties.needed = answers.into_keys().collect();
-                if self.digest.replace(digest) != Some(digest) {
-                    // While every member has its log, each small result is on a quorum.
-                    let Parties { members, needed, .. } = &self.parties;
-                    let is_whole = members.iter().all(|it| needed.contains(it));
-                    self.lacking_from = (!is_whole && members.contains(&self.own)).then_some(0);
-                    return Some((Topic::Page(None), needed.clone()));
+                if self.past.settled != Some(self.digest) {
+                    self.lacking_from = Some(0);
+                    return Some((Topic::Page(None), self.parties.needed.clone()));
                 }
             }
             Topic::Page(after) => {
@@ -158,14 +181,18 @@ impl Round {
                     _ => None,
                 };
                 let pages = answers.into_iter().filter_map(page).collect();
-                let plan = Plan::new(self.own, &self.parties.members, &pages);
+                let terms = Terms {
+                    own: self.own,
+                    members: &self.parties.members,
+                    log_start: self.log_start,
+                    is_stuck: self.past.stuck == Some(self.digest),
+                };
+                let plan = Plan::new(terms, &pages);
                 self.next_page = plan.next.filter(|next| Some(*next) > *after);
                 (self.short, self.items) = (self.short + plan.short, plan.items);
-                if !plan.blobs.is_empty() {
-                    // If the fetch of a spare copy fails, the next round must not skip the pages.
-                    self.digest = self.digest.map(|it| Hash::of(&it.0));
-                }
-                blobs.extend(plan.blobs);
+                self.has_fetched |= !plan.blobs.is_empty();
+                output.blobs.extend(plan.blobs);
+                output.remains.extend(plan.remains);
                 // It also has the others look again, which is how a lone left item reaches them.
                 if plan.short > 0 {
                     return Some((Topic::Deleted(plan.short_blobs), self.parties.needed.clone()));
@@ -187,13 +214,22 @@ impl Round {
                 first.get_mut().drain(..tried.unwrap_or(ids.len()).clamp(1, ids.len()));
                 self.items.retain(|_, ids| !ids.is_empty());
             }
-            Topic::Lacking(_) => {
-                if let Some(Answer::Lacking(seqs, next)) = answers.into_values().next() {
-                    (self.lacking, self.lacking_from) = (seqs, next);
+            &Topic::Lacking(from) => {
+                let lists = Lists::new(&self.parties.members, answers);
+                let end = *self.end.get_or_insert(lists.end_of(self.own).unwrap_or_default());
+                let (short, is_member) =
+                    (lists.short(self.own), self.parties.members.contains(&self.own));
+                let wanted = short.iter().filter(|(_, is_lacking)| *is_lacking && is_member);
+                self.lacking = wanted.map(|(seq, _)| *seq).collect();
+                self.lacking_from = lists.next(end).filter(|&next| next > from);
+                // The census compares the members' own logs.
+                let found = short.len() as u64 + u64::from(!is_member && !lists.is_log_copied(end));
+                self.short += found;
+                if found > 0 && !is_member {
+                    return Some((Topic::Deleted(Vec::new()), self.parties.needed.clone()));
                 }
             }
             Topic::Results(seqs) => {
-                self.short += u64::from(tried.is_none());
                 self.lacking.drain(..tried.unwrap_or(seqs.len()).clamp(1, seqs.len()));
             }
         }
@@ -209,11 +245,14 @@ impl Round {
             Some((Topic::Page(Some(after)), self.parties.needed.clone()))
         } else if !self.lacking.is_empty() {
             Some((Topic::Results(self.lacking.clone()), others))
-        } else if let Some(from) = self.lacking_from.take().filter(|_| !others.is_empty()) {
-            Some((Topic::Lacking(from), [self.own].into()))
+        } else if let Some(from) = self.lacking_from.take() {
+            Some((Topic::Lacking(from), self.parties.needed.clone()))
         } else {
-            let settled = self.digest.filter(|_| self.short == 0);
-            self.outcome = Some(settled.map_or(Outcome::Short(self.short), Outcome::Settled));
+            self.outcome = Some(match self.short {
+                0 if self.has_fetched => Outcome::Settled(Hash::of(&self.digest.0)),
+                0 => Outcome::Settled(self.digest),
+                short => Outcome::Short(short, self.digest),
+            });
             None
         }
     }

@@ -18,6 +18,7 @@ use std::{
 use tokio::{
     io::AsyncWriteExt,
     net::UnixListener,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -48,9 +49,14 @@ pub(super) async fn listen(shared: Arc<Shared>) -> Error {
     loop {
         match bind() {
             Ok(listener) => {
+                let mut answers = JoinSet::new();
                 while let Ok((mut stream, _)) = listener.accept().await {
-                    let verdict = codec::encode(&shared.verdict());
-                    let _ = timeout(PATIENCE, stream.write_all(&verdict)).await;
+                    while answers.try_join_next().is_some() {}
+                    let shared = shared.clone();
+                    answers.spawn(async move {
+                        let verdict = codec::encode(&shared.fresh_verdict().await);
+                        let _ = timeout(PATIENCE, stream.write_all(&verdict)).await;
+                    });
                 }
             }
             Err(error) => tracing::debug!(%error, "cannot listen for the host's commands"),

@@ -117,7 +117,7 @@ async fn respond(
     }
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
-        "/healthz/disks" => disks(shared, request, looks_local),
+        "/healthz/disks" => disks(shared, request, looks_local).await,
         "/readyz/quorum" if !shared.hub.with(|router, now| router.has_quorum(now)) => {
             text(StatusCode::SERVICE_UNAVAILABLE, "it does not hear a majority of the nodes\n")
         }
@@ -135,9 +135,13 @@ async fn respond(
     }
 }
 
-fn disks(shared: &Shared, request: &Request<Incoming>, looks_local: bool) -> Response<String> {
+async fn disks(
+    shared: &Shared,
+    request: &Request<Incoming>,
+    looks_local: bool,
+) -> Response<String> {
     let Some(is_host) = is_from_host(shared, request, looks_local) else { return wrong_token() };
-    let verdict = shared.verdict();
+    let verdict = shared.fresh_verdict().await;
     let status = if verdict.is_clear() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     text(status, &(if is_host { verdict.details() } else { verdict.summary() } + "\n"))
 }

@@ -182,6 +182,17 @@ impl Node {
 }
 
 impl Shared {
+    /// A node that loses power closes no connection, so an all-clear needs every node's word since
+    /// the question.
+    async fn fresh_verdict(&self) -> Verdict {
+        let (verdict, mirror) = (self.verdict(), lock(&self.mirror).clone());
+        let Some(mirror) = mirror.filter(|_| verdict.is_clear()) else { return verdict };
+        if mirror.recount().await {
+            return self.verdict();
+        }
+        Verdict { obstacle: Some(Obstacle::Uncounted(vec![self.me.url.clone()])), ..verdict }
+    }
+
     fn verdict(&self) -> Verdict {
         let mirror = lock(&self.mirror).clone();
         let census = mirror.map(|mirror| mirror.census()).unwrap_or_default();

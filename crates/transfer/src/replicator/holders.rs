@@ -10,7 +10,6 @@ use super::{
 };
 use crate::{
     pieces::{Pieces, count, subtract},
-    window::stamp,
     wire::Urgency,
 };
 use sealrun_protocol::{Address, BlobId, Hash, quorum, route::MirrorInfo};
@@ -83,16 +82,6 @@ impl Replicator {
     /// The blobs that lacked a holder at the last [`Self::place_blobs`].
     pub fn short(&self) -> &BTreeSet<BlobId> {
         &self.short
-    }
-
-    /// Forgets what the members have reported, and what is on its way, and asks them again.
-    pub fn recount(&mut self, now: Duration) {
-        for mirror in self.mirrors.iter_mut().filter(|mirror| !mirror.former) {
-            mirror.copies.clear();
-            mirror.ask(self.blobs.keys().copied(), now);
-        }
-        self.blobs.values_mut().for_each(|tracked| tracked.reports_from = stamp(now));
-        self.to_place.extend(self.blobs.keys());
     }
 
     /// Whether each member that is up has confirmed the readers of every blob that it may hold.

@@ -9,7 +9,8 @@ use crate::{
     pieces::{Pieces, count, covers, pieces, subtract},
     window::{Window, stamp},
     wire::{
-        Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Retention, Urgency,
+        Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Reread, Retention,
+        Urgency,
     },
 };
 use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES};
@@ -69,6 +70,8 @@ pub(super) struct Mirror {
     pub unsent: BTreeMap<Rank, Pieces>,
     pub fetches: Fetches,
     pub wants_digest: bool,
+    /// It has been asked to read its copies, and has yet to say that it has.
+    pub reread: Option<Reread>,
     /// Blobs to name in each probe until a report does. One that is not tracked is to be dropped.
     pub questions: BTreeSet<BlobId>,
     /// One has come since the last probe. Each report puts the next probe off, which must not delay it.
@@ -99,6 +102,7 @@ impl Mirror {
             unsent: BTreeMap::new(),
             fetches: Fetches::default(),
             wants_digest: false,
+            reread: None,
             questions,
             has_unsent_questions: false,
             refused: BTreeSet::new(),
@@ -181,6 +185,7 @@ impl Mirror {
             left_for: None,
             fetches: self.fetches.ordered(),
             wants_digest: self.wants_digest.then_some(true),
+            reread: self.reread.map(|it| it.number),
         }
     }
 
@@ -300,6 +305,7 @@ impl Mirror {
         !self.questions.is_empty()
             || self.listing.is_some()
             || self.wants_digest
+            || self.reread.is_some()
             || (self.window.size() == 0 && !self.unsent.is_empty())
     }
 }

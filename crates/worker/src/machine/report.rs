@@ -111,7 +111,8 @@ impl<D: Disk> Worker<D> {
             waiting_for: self
                 .awaited_nodes()
                 .or_else(|| self.waiting())
-                .or_else(|| self.awaited_claims()),
+                .or_else(|| self.awaited_claims())
+                .or_else(|| self.journal.delayed_move()),
             settings_warning: self.settings.warning(),
             mirrors_full: self.space.are_mirrors_full(),
             short_of_copies: self.short_of_copies(),

@@ -34,6 +34,7 @@ impl<D: Disk> Worker<D> {
     /// Also sets out to show that the mirrors have every result. See [`Self::stop_verdict`].
     pub fn handle_stop_with_proof(&mut self) {
         self.handle_stop();
+        self.journal.prepare_to_lose_this_disk();
         self.stop_proof = Some(StopProof::after(self.stop_proof.take()));
     }
 
@@ -59,6 +60,8 @@ impl<D: Disk> Worker<D> {
             Err(Unproved::NewResults)
         } else if self.journal.needs_this_disk() {
             Err(Unproved::Journal)
+        } else if self.journal.is_leaving_mirrors() {
+            Err(Unproved::Move)
         } else {
             Ok(())
         }

@@ -32,6 +32,7 @@ pub enum Step {
     Sync(Written),
     Read,
     Store(Fetched),
+    Reread,
 }
 
 impl BlobServer {
@@ -117,11 +118,20 @@ impl World {
             Step::Sync(written) => {
                 server.writer.sync(written, |reply| commands.push(LinkCommand::Send(reply)))?;
                 server.is_writing = false;
+                if server.blobs.has_rereads() {
+                    self.on_disk(node, Step::Reread);
+                }
                 self.write_soon(node);
             }
             Step::Store(fetched) => {
                 server.blobs.store(fetched, now)?;
                 self.report.count("state: a mirror fetched pieces from another");
+            }
+            Step::Reread => {
+                server.blobs.reread_some();
+                if server.blobs.has_rereads() {
+                    self.on_disk(node, Step::Reread);
+                }
             }
             Step::Read => {
                 commands.extend(

@@ -58,6 +58,10 @@ impl Inputs {
         self.blobs.insert(job, blob.clone());
     }
 
+    pub fn is_uploading(&self) -> bool {
+        !self.blobs.is_empty()
+    }
+
     /// The mirrors keep what they have of it.
     pub fn stop(&mut self, job: JobId) {
         if let Some(blob) = self.blobs.remove(&job) {

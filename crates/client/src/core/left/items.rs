@@ -32,7 +32,7 @@ const MIRRORS_IN_A_DATAGRAM: usize = 8;
 pub struct Members {
     /// Only these are believed: the card's, the relay's, and any that one of them names.
     known: BTreeSet<Address>,
-    set: Option<SetId>,
+    pub set: Option<SetId>,
     version: Version,
     pub sets: Vec<Vec<Address>>,
     pub keys: BTreeMap<Address, PublicKeys>,
@@ -88,6 +88,10 @@ impl Members {
 }
 
 impl Items {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.len() < WINDOW
     }

@@ -14,6 +14,7 @@ use sealrun_protocol::{
     Address, Epoch, GrantId, Hash, JobId, Now, Rng,
     blob::Shape,
     codec,
+    handover::SetId,
     job::Blob,
     left::{Cover, Item, Letter, Limit, MAX_BLOBS, SignedWord, Wish},
     limits::{BATCH_BYTES, MAX_LIFETIME_MS},
@@ -28,6 +29,8 @@ use std::{
 };
 
 const ITEM_BYTES: usize = 2 * BATCH_BYTES;
+/// Only the answer to an item names the members, who may change during an upload.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(2);
 
 /// Why a majority of the mirrors does not have a request or a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +71,10 @@ pub(super) struct Leaving {
     items: Items,
     members: Members,
     inputs: Option<Box<Inputs>>,
+    /// The last one, and when an upload next repeats it.
+    announcement: Option<(Box<Item>, Duration)>,
+    /// The set in which each job's last upload ended.
+    uploaded_in: BTreeMap<JobId, Option<SetId>>,
 }
 
 /// In the order of urgency.
@@ -85,11 +92,38 @@ impl Leaving {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        self.items.timeout()
+        self.items.timeout().or(self.announce_at())
+    }
+
+    fn announce_at(&self) -> Option<Duration> {
+        let is_due = self.items.is_empty() && self.inputs.as_ref()?.is_uploading();
+        self.announcement.as_ref().filter(|_| is_due).map(|(_, at)| *at)
+    }
+
+    fn repeat_announcement(&mut self, now: Duration) {
+        if self.announce_at().is_some_and(|at| at <= now)
+            && let Some((item, at)) = &mut self.announcement
+        {
+            *at = now + ANNOUNCE_EVERY;
+            self.items.add(item, Step::Announce, Vec::new());
+        }
+    }
+
+    /// Notes how a step has ended. A mirror that has left the set may take an input and drop it
+    /// uncopied, or refuse it. So an upload's result stands only once an item has found the same set.
+    fn must_start_again(&mut self, job: JobId, step: Step, is_ok: bool) -> bool {
+        let set = self.members.set;
+        match step {
+            Step::Upload => self.uploaded_in.insert(job, set) != Some(set) && !is_ok,
+            Step::Submit => is_ok && self.uploaded_in.get(&job).is_some_and(|it| *it != set),
+            Step::Cancel | Step::Announce => false,
+        }
     }
 
     fn begin(&mut self, job: JobId, entry: &Entry, step: Step) {
+        let uploaded = self.uploaded_in.remove_entry(&job);
         self.end(job, entry);
+        self.uploaded_in.extend(uploaded);
         self.steps.insert(job, step);
         self.due.extend((step != Step::Upload).then_some((step, entry.order, job)));
     }
@@ -98,6 +132,7 @@ impl Leaving {
     pub fn end(&mut self, job: JobId, entry: &Entry) {
         let Some(step) = self.steps.remove(&job) else { return };
         self.due.remove(&(step, entry.order, job));
+        self.uploaded_in.remove(&job);
         self.inputs.iter_mut().for_each(|inputs| inputs.stop(job));
         if self.steps.is_empty() {
             (self.items, self.inputs) = Default::default();
@@ -274,7 +309,9 @@ impl Core {
             };
             self.seal_item(worker, step, jobs, now);
         }
-        let Leaving { items, members, .. } = &mut self.peers.get_mut(&worker)?.leaving;
+        let leaving = &mut self.peers.get_mut(&worker)?.leaving;
+        leaving.repeat_announcement(now.tick);
+        let Leaving { items, members, .. } = leaving;
         members.add(self.book.mirrors_of(worker));
         items.send(members, || self.news.lets_pass(worker), &mut self.commands, now.tick);
         Some(())
@@ -340,7 +377,11 @@ impl Core {
         let item =
             Item::new(&self.identity, keys, cover, letter.wishes, &mut Rng::derived(seed)).ok()?;
         self.save(Record::Job(sealed[0], Fact::Item(item.id())));
-        self.peers.get_mut(&worker)?.leaving.items.add(&item, step, sealed);
+        let leaving = &mut self.peers.get_mut(&worker)?.leaving;
+        leaving.items.add(&item, step, sealed);
+        if step == Step::Announce {
+            leaving.announcement = Some((item.into(), now.tick + ANNOUNCE_EVERY));
+        }
         Some(())
     }
 
@@ -355,6 +396,10 @@ impl Core {
         let leaving = &mut self.peers.get_mut(&entry.worker)?.leaving;
         // A cancel or the worker's answer may have come meanwhile.
         (leaving.steps.get(&job) == Some(&step)).then_some(())?;
+        if leaving.must_start_again(job, step, result.is_ok()) {
+            leaving.begin(job, entry, Step::Announce);
+            return Some(());
+        }
         let fact = match (result, step) {
             (Ok(()), Step::Announce) => {
                 leaving.begin(job, entry, Step::Upload);

@@ -12,8 +12,8 @@ use crate::{
     store::{Change, Record, Store},
 };
 use sealrun_protocol::{
-    Address, Hash, KeyProof, codec,
-    left::{Item, MAX_BLOBS, MAX_ITEMS},
+    Address, Hash, KeyProof,
+    left::{Item, MAX_ITEMS},
     mirror::Position,
 };
 use sealrun_storage::Disk;
@@ -145,22 +145,17 @@ impl Steps {
         Ok(())
     }
 
-    /// It may have been confirmed, so neither a later policy nor a quota keeps it out.
     fn keep<D: Disk>(
         &mut self,
         item: Item,
         left_ms: u64,
         Shelves { store, left, room, left_quota }: &mut Shelves<D>,
     ) -> Result<(), Error> {
-        let (worker, bytes) = (self.worker.address(), codec::encoded_len(&item) as u64);
-        // No honest mirror has more than twice its quota.
-        let most = left_quota.request_bytes.saturating_mul(2 * (self.sources.len() as u64 + 1));
-        let is_sound =
-            item.cover.worker == worker && item.cover.blobs.len() <= MAX_BLOBS && item.is_genuine();
-        if !is_sound || bytes > *room || left.bytes(worker) + bytes > most {
+        let worker = self.worker.address();
+        if !left.may_copy(worker, &item, *left_quota, self.sources.len() + 1, *room) {
             self.progress = Progress::Failed;
         } else if !left.has(worker, item.id()) {
-            left.keep(store, item, left_ms)?;
+            left.keep(store, item, left_ms, false)?;
         }
         Ok(())
     }

@@ -74,7 +74,11 @@ impl Manager {
     }
 
     fn handle_report(&mut self, mirror: Address, report: &Report) {
+        let unread = self.replicator.unread_on(mirror);
         let strays = self.replicator.handle_report(mirror, report, self.now);
+        if self.replicator.unread_on(mirror) < unread {
+            self.emit(BlobEvent::Copying);
+        }
         for holding in &report.holdings {
             self.note_copies(holding.blob);
             self.go_on(holding.blob);

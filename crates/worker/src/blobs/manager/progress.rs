@@ -245,7 +245,8 @@ impl Manager {
             .iter()
             .filter_map(|id| self.entries.get(id))
             .any(|it| !it.upload && !it.parked && (it.local.is_none() || it.is_whole()));
-        if let Some(number) = self.recounting.take_if(|_| self.swept && !needs_disk) {
+        let is_counted = self.swept && !needs_disk && self.replicator.is_reread();
+        if let Some(number) = self.recounting.take_if(|_| is_counted) {
             self.emit(BlobEvent::Recounted(number));
         }
         if self.swept && self.said_short.replace(short) != Some(short) {

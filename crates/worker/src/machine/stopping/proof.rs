@@ -1,7 +1,7 @@
 //! Fresh proof that the mirrors have every result, so that the worker's folder can go.
 //!
 //! What they said before the order to stop counts for nothing, since a disk may have been lost
-//! meanwhile. They report each blob again. Then they commit one more entry, which shows that a
+//! meanwhile. They read each blob again. Then they commit one more entry, which shows that a
 //! quorum has the journal, and that no other copy of the worker has taken over.
 
 use sealrun_protocol::Address;
@@ -48,6 +48,8 @@ pub enum Unproved {
     Blobs,
     #[error("the journal, which holds the small results")]
     Journal,
+    #[error("the move that `worker mirrors` asked for, so the old mirrors are still needed")]
+    Move,
 }
 
 impl StopProof {

@@ -1,0 +1,57 @@
+//! Asks the members afresh about every blob, and has them read their copies, before this disk goes.
+
+use super::{Replicator, mirror::Mirror};
+use crate::{
+    window::stamp,
+    wire::{Report, Reread},
+};
+use sealrun_protocol::Address;
+use std::time::Duration;
+
+impl Replicator {
+    /// [`Self::short`] then counts only once [`Self::is_reread`].
+    pub fn recount(&mut self, now: Duration) {
+        let reread = Reread { number: stamp(now), unread: u64::MAX };
+        for mirror in self.mirrors.iter_mut().filter(|it| !it.former && !self.blobs.is_empty()) {
+            mirror.reread.get_or_insert(reread);
+        }
+        self.ask_afresh(|mirror| !mirror.former, now);
+    }
+
+    /// Whether every member that has reported a copy has also read it.
+    pub fn is_reread(&self) -> bool {
+        self.members().all(|it| it.reread.is_none() || it.copies.values().all(|it| it.is_empty()))
+    }
+
+    /// How many pieces the mirror has yet to read.
+    pub fn unread_on(&self, mirror: Address) -> Option<u64> {
+        Some(self.members().find(|it| it.address == mirror)?.reread?.unread)
+    }
+
+    pub(super) fn note_reread(
+        &mut self,
+        from: Address,
+        report: &Report,
+        now: Duration,
+    ) -> Option<()> {
+        let mirror = self.mirrors.iter_mut().find(|it| it.address == from)?;
+        let asked = mirror.reread.filter(|asked| asked.number <= report.stamp)?;
+        let told = report.reread.unwrap_or(Reread { unread: 0, ..asked });
+        (told.number == asked.number).then_some(())?;
+        mirror.reread = (told.unread > 0).then_some(told);
+        if told.unread == 0 {
+            self.ask_afresh(|mirror| mirror.address == from, now);
+        }
+        Some(())
+    }
+
+    /// Forgets what these have reported, and what is on its way.
+    fn ask_afresh(&mut self, is_asked: impl Fn(&Mirror) -> bool, now: Duration) {
+        for mirror in self.mirrors.iter_mut().filter(|mirror| is_asked(mirror)) {
+            mirror.copies.clear();
+            mirror.ask(self.blobs.keys().copied(), now);
+        }
+        self.blobs.values_mut().for_each(|tracked| tracked.reports_from = stamp(now));
+        self.to_place.extend(self.blobs.keys());
+    }
+}
