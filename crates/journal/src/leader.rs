@@ -219,7 +219,7 @@ impl Leader {
             mirrors.peers.is_answering(m.address)
                 && mirrors.peers.state(m.address).is_some_and(|it| it.lacks_from.is_none())
         };
-        let is_a_copy_going = mirrors.is_disk_going || !manifest.former.is_empty();
+        let is_a_copy_going = mirrors.disk_goes_after.is_some() || !manifest.former.is_empty();
         // A smaller set has no copy to spare.
         if manifest.members.len() < REPLICATION_FACTOR
             || is_a_copy_going && !has_majority(&manifest.members, is_whole)

@@ -42,8 +42,8 @@ pub(crate) struct Mirrors {
     pub filled_after: u64,
     /// See [`crate::Settings::own_may_be_old`].
     pub own_may_be_old: bool,
-    /// See [`crate::Journal::prepare_to_lose_this_disk`].
-    pub is_disk_going: bool,
+    /// The last call before [`crate::Journal::prepare_to_lose_this_disk`].
+    pub disk_goes_after: Option<u64>,
     own: Vec<Address>,
 }
 
@@ -68,7 +68,7 @@ impl Mirrors {
             filled: Vec::new(),
             filled_after: 0,
             own_may_be_old: false,
-            is_disk_going: false,
+            disk_goes_after: None,
             own: Vec::new(),
         };
         mirrors.set_own(own);

@@ -50,7 +50,7 @@ impl<D: Disk> Journal<D> {
 
     /// From now on the members are sent the small results that they lack, until a majority has all.
     pub fn prepare_to_lose_this_disk(&mut self) {
-        self.mirrors.is_disk_going = true;
+        self.mirrors.disk_goes_after = Some(self.mirrors.peers.last_call());
         self.wake();
     }
 
@@ -72,7 +72,8 @@ impl<D: Disk> Journal<D> {
     pub fn needs_this_disk(&self) -> bool {
         let Some(manifest) = self.log.manifest() else { return false };
         let remains = |member: &Member| {
-            !matches!(self.health(member), MirrorHealth::Lost | MirrorHealth::Unreachable)
+            let answered = self.mirrors.peers.get(member.address).map(|peer| peer.answered);
+ self.health(member) != MirrorHealth::Lost && answered > self.mirrors.disk_goes_after
         };
         !has_majority(&manifest.members, |it| remains(it) && self.results_owed_from(it).is_none())
     }
@@ -112,7 +113,7 @@ impl<D: Disk> Journal<D> {
     /// Likewise once this disk is going, when two members may lack different ones.
     fn results_owed_from(&self, member: &Member) -> Option<u64> {
         let has_witness =
-            self.log.manifest()?.members.len() >= REPLICATION_FACTOR && !self.mirrors.is_disk_going;
+            self.log.manifest()?.members.len() >= REPLICATION_FACTOR && self.mirrors.disk_goes_after.is_none();
         let lacks_from = self.mirrors.peers.state(member.address)?.lacks_from;
         lacks_from.filter(|&seq| !has_witness && seq >= self.log.whole_from())
     }

@@ -23,6 +23,16 @@ impl World {
         folder.remove(&blob.to_string()).and_then(|()| folder.sync_names()).expect("it is there");
     }
 
+    /// The mirror finds that out only if it reads the piece.
+    #[cfg(test)]
+    pub fn spoil_piece(&self, node: usize, blob: BlobId, piece: u64) {
+        let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
+        let (file, at) =
+            (folder.create(&blob.to_string()).expect("it opens"), piece * SLOT_BYTES as u64);
+        let written = file.write(at + 12, b"rot!", sealrun_storage::folder::Access::Cached);
+        written.and_then(|()| file.sync()).expect("the disk is well");
+    }
+
     /// Of the blob of which a loss of power would leave it most.
     #[cfg(test)]
     pub fn most_durable_pieces(&self, node: usize) -> u64 {

@@ -176,6 +176,29 @@ fn no_disk_may_go_until_a_damaged_copy_has_been_made_again() -> Result<(), Viola
 }
 
 #[test]
+fn damaged_copies_mend_each_other_or_withhold_the_all_clear() -> Result<(), Violation> {
+    for (seed, other_piece) in (0..3).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let (mut story, owed, [_, first, second]) = Story::with_holders(seed)?;
+        let members = story.mirrors(true);
+        story.world.switch_off(WORKER);
+        for (node, piece) in [(first, 0), (second, other_piece)] {
+            story.world.spoil_piece(node, owed.blob.id, piece);
+            story.world.download(0, &owed.blob, &[story.world.nodes[node].address]);
+            story.world.run_for(SECOND / 2)?;
+            story.world.abandon_downloads(0);
+        }
+        [first, second].into_iter().for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
+        story.world.run_for(60 * SECOND)?;
+        let found =
+            (story.copies_on_mirrors(&owed, &members) >= 2, story.withheld_all_clear().is_none());
+        assert_eq!(found, (other_piece == 1, other_piece == 1));
+        story.world.switch_on(WORKER);
+        story.wait_for(Story::withheld_all_clear)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn no_disk_may_go_while_one_holder_and_the_witness_alone_are_level() -> Result<(), Violation> {
     for (seed, is_a_holder) in (0..3).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (mut story, [witness, holder, _]) = Story::with_a_witness(seed)?;

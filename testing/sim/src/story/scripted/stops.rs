@@ -41,6 +41,31 @@ fn a_stop_takes_no_earlier_report_of_a_blob_for_proof() -> Result<(), Violation>
     Ok(())
 }
 
+#[test]
+fn a_stop_counts_only_copies_that_have_been_read() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, owed, [_, rotten, _]) = Story::with_holders(seed)?;
+        let members = story.mirrors(true);
+        story.world.spoil_piece(rotten, owed.blob.id, 0);
+        assert_eq!(story.copies_on_mirrors(&owed, &members), 1);
+        assert_eq!((story.stop_verdict()?, story.copies_on_mirrors(&owed, &members)), (Ok(()), 2));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stop_gives_the_witness_the_small_results_of_a_silent_holder() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [witness, silent, holder]) = Story::with_a_witness(seed)?;
+        story.world.run_for(20 * SECOND)?;
+        story.world.switch_off(Who::Node(silent));
+        assert_eq!(story.stop_verdict()?, Ok(()));
+        let [has, all] = [witness, holder].map(|node| story.world.nodes[node].usage()[0]);
+        assert!(has > all / 10 * 9, "the witness has {has} of {all} bytes");
+    }
+    Ok(())
+}
+
 impl Story {
     fn stop_verdict(&mut self) -> Result<Result<(), Unproved>, Violation> {
         let verdict = |story: &Self| story.world.copies[0].as_ref()?.stop_verdict;

@@ -1,5 +1,6 @@
 //! A story for each rule of handovers that chance would seldom put to the test.
 
+mod copies;
 mod doubts;
 mod lies;
 mod rounds;

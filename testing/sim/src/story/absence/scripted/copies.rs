@@ -1,0 +1,53 @@
+//! What must have been copied before the all-clear, and before a former member drops anything.
+
+use super::*;
+use sealrun_mirror::wire::{Ask, Body, Topic};
+
+#[test]
+fn a_worker_that_cuts_a_fill_short_leaves_no_small_result_on_one_mirror() -> Told {
+    for (seed, drains) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut it, mut members) = Absence::settled(seed, 3 + usize::from(drains))?;
+        it.world().set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        it.world().large_outputs_percent = 100;
+        (0..3).try_for_each(|_| it.run_reagents(OWNER).map(drop))?;
+        it.run_for(A_WHILE)?;
+        let held = |it: &Absence, node: usize| it.story.world.nodes[node].usage()[0];
+        members.sort_by_key(|&node| held(&it, node));
+        let (holder, all) = (members[2], held(&it, members[1]));
+        it.world().switch_off(WORKER);
+        if drains {
+            it.drain(holder)
+        } else {
+            it.replace_disk(holder)
+        }
+        it.world().access.loses_surveys = true;
+        it.stall(|letter| {
+            matches!(letter.message.body, Body::Ask(Ask::Read(_, Topic::Results(_))))
+                || letter.stage == Stage::Seal
+        })?;
+        let before = it.set();
+        it.world().switch_on(WORKER);
+        it.wait(|it| (it.set() <= before).then(|| "the worker does not take over".into()))?;
+        it.world().switch_off(WORKER);
+        it.world().access.loses_surveys = false;
+        it.await_all_clear()?;
+        let sizes = Vec::from_iter(it.members().into_iter().map(|node| held(&it, node)));
+        let holders = sizes.iter().filter(|&&bytes| bytes >= all).count();
+        require(holders >= 2, Promise::Custody, format!("all is clear with {sizes:?} of {all} bytes"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_former_member_is_retired_only_once_it_has_seen_the_copies_itself() -> Told {
+    let (mut it, [leaver, ..]) = Absence::settled(0, 4)?;
+    it.run_reagents(OWNER)?;
+    it.world().access.loses_surveys = true;
+    it.drain(leaver);
+    it.run_for(A_WHILE)?;
+    assert!(!it.members().contains(&leaver));
+    let has_log = |it: &mut Absence| it.world().nodes[leaver].usage()[0] > 0;
+    require(has_log(&mut it), Promise::Custody, "a log went on its worker's word alone")?;
+    it.world().access.loses_surveys = false;
+    it.wait(|it| has_log(it).then(|| "the former member is never retired".into()))
+}
