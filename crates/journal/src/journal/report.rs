@@ -73,7 +73,7 @@ impl<D: Disk> Journal<D> {
         let Some(manifest) = self.log.manifest() else { return false };
         let remains = |member: &Member| {
             let answered = self.mirrors.peers.get(member.address).map(|peer| peer.answered);
- self.health(member) != MirrorHealth::Lost && answered > self.mirrors.disk_goes_after
+            self.health(member) != MirrorHealth::Lost && answered > self.mirrors.disk_goes_after
         };
         !has_majority(&manifest.members, |it| remains(it) && self.results_owed_from(it).is_none())
     }
@@ -112,8 +112,8 @@ impl<D: Disk> Journal<D> {
     /// A smaller set has no witness, so an entry counts only with the results that can be sent.
     /// Likewise once this disk is going, when two members may lack different ones.
     fn results_owed_from(&self, member: &Member) -> Option<u64> {
-        let has_witness =
-            self.log.manifest()?.members.len() >= REPLICATION_FACTOR && self.mirrors.disk_goes_after.is_none();
+        let has_witness = self.log.manifest()?.members.len() >= REPLICATION_FACTOR
+            && self.mirrors.disk_goes_after.is_none();
         let lacks_from = self.mirrors.peers.state(member.address)?.lacks_from;
         lacks_from.filter(|&seq| !has_witness && seq >= self.log.whole_from())
     }

@@ -87,7 +87,9 @@ impl<D: Disk> Mirror<D> {
         if let Some(worker) = self.surveyor.poll_due(now.tick) {
             match self.live_policy(worker)? {
                 Some(policy) => {
-                    self.surveyor.begin(worker, &policy, self.left.all_inputs(worker), now.tick)
+                    let (inputs, is_running) =
+                        (self.left.all_inputs(worker), self.was_called_lately(worker, now));
+                    self.surveyor.begin(worker, &policy, inputs, is_running, now.tick)
                 }
                 None => self.surveyor.forget(worker),
             }

@@ -132,11 +132,14 @@ impl Surveyor {
         self.due.pop_first().map(|(_, worker)| worker)
     }
 
+    /// `announced` are the left inputs that this mirror's items name. A worker that `is_running`
+    /// replaces a slow holder by its own rules.
     pub fn begin(
         &mut self,
         worker: Address,
         policy: &Policy,
         announced: BTreeSet<BlobId>,
+        is_running: bool,
         now: Duration,
     ) {
         let watched = self.workers.entry(worker).or_default();
@@ -145,7 +148,7 @@ impl Surveyor {
             return self.end(worker, Outcome::Unanswered, now);
         };
         let (names, rng) = ([self.own, worker], &mut self.rng);
-        let stuck = watched.unsettled.filter(|_| watched.retries >= PATIENT_ROUNDS);
+        let stuck = watched.unsettled.filter(|_| watched.retries >= PATIENT_ROUNDS && !is_running);
         let past = Past { settled: watched.settled, stuck };
         self.rounds.insert(worker, Round::new(names, policy, parties, past, rng));
     }
