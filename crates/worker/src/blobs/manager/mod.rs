@@ -327,7 +327,9 @@ impl Manager {
         self.entries.values_mut().for_each(|entry| entry.most_copied = 0);
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);
-        Vec::from_iter(self.repairs()).into_iter().for_each(|id| self.stop_filling(id));
+        // Each begins again with the new sources, since a former member drops what it has passed on.
+        let pulled = self.repairs().chain(self.trays.iter().map(|(&id, _)| id));
+        Vec::from_iter(pulled).into_iter().for_each(|id| self.stop_filling(id));
         self.await_settling();
     }
 
