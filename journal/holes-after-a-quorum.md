@@ -7,6 +7,7 @@ which the manual lets people restore at any time. Five finds came of that. The w
 
 - While the disk has unpromised room for the rest of the sealed copy, the files stay whole.
 - Otherwise they give back what a quorum has reported, and sealing stays eight chunks ahead of that. With no mirrors, the job waits.
+- Full mirrors drop one unfinished result for another only if no quorum has any chunk of it.
 - A start that lacks chunks fetches those that the mirrors have, and seals the others from the folder.
 - A mark, `has-holes-BLOB`, is synced in the job's folder before the first hole. It goes once every hole is filled. A survey of a marked folder
   leaves out each file with a block of zeros, names it, and keeps the folder.
@@ -28,6 +29,4 @@ fetches from the worker gets the result no faster than the mirrors do. We have n
 
 ## What is left
 
-Mirrors that are full of unfinished results still drop one for another, if the worker has sealed all of it. On a tight disk that one may
-have holes, and its sealed copy is then the only one until it is sent again. A result that is only partly sealed is never dropped, so two of those
-can wait for each other until the host makes room or one is cancelled.
+On a tight disk, bytes are lost if the worker's folder and a quorum's copies go back together during an upload. The job is then `interrupted`, and names the file.

@@ -8,6 +8,7 @@
 //! inputs/JOB.list    what they held when the job started
 //! jobs/JOB/          stdout, stderr and, once the job is over, out/
 //! jobs/JOB.started   the task's program was seen to run. It names the programs that the job waits for
+//! jobs/JOB.notes     what a salvage found, for the outcome to say
 //! jobs/JOB.stop      tells an earlier worker's shim to cancel the job
 //! handovers/         what shims wrote down when their worker had gone
 //! names              where this folder, or one that it was copied from, has been
@@ -146,6 +147,10 @@ impl Folders {
 
     pub fn started(&self, job: JobId) -> PathBuf {
         self.job(job).with_extension("started")
+    }
+
+    pub fn notes(&self, job: JobId) -> PathBuf {
+        self.job(job).with_extension("notes")
     }
 
     pub fn stop(&self, job: JobId) -> PathBuf {

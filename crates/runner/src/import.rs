@@ -50,7 +50,7 @@ impl Import<'_> {
             if !is_running_in(to, job)? && !is_running_in(from, job)? {
                 self.0.bring_job(job, &exits)?;
             }
-            for record in [Folders::started, Folders::stop] {
+            for record in [Folders::started, Folders::stop, Folders::notes] {
                 self.bring_record(&record(from, job), &record(to, job))?;
             }
         }

@@ -192,6 +192,11 @@ impl Runner {
         adoption::salvage(&self.0.folders, job)
     }
 
+    /// What the outcome must say of that, such as where its scratch files went.
+    pub fn salvage_notes(&self, job: JobId) -> Vec<String> {
+        adoption::salvage_notes(&self.0.folders, job)
+    }
+
     /// True only if a shim saw the job's program run. False proves nothing.
     pub fn has_started(&self, job: JobId) -> bool {
         self.0.folders.started(job).exists()
@@ -205,9 +210,14 @@ impl Runner {
     /// Deletes the inputs and output of a job that is not running. Blocks while it does so.
     pub fn discard(&self, job: JobId) {
         let folders = &self.0.folders;
-        for path in
-            [Folders::job, Folders::started, Folders::stop, Folders::inputs, Folders::input_list]
-        {
+        for path in [
+            Folders::job,
+            Folders::started,
+            Folders::stop,
+            Folders::notes,
+            Folders::inputs,
+            Folders::input_list,
+        ] {
             let path = path(folders, job);
             let Err(error) = os::remove_tree(&path) else { continue };
             tracing::warn!(%job, %error, "cannot delete the job's folder; see `sealrun worker kept`");

@@ -527,7 +527,8 @@ fn a_lost_laptop_reads_nothing_once_it_is_replaced() {
     let count = |home| {
         lab.change("owner", "status");
         let listed = lab.run_as(home, "jobs --worker seq --json");
-        if listed.json()["error"]["code"] == "denied" {
+        let said: serde_json::Value = serde_json::from_str(&listed.stdout).unwrap();
+        if said["error"]["code"] == "denied" {
             return None;
         }
         Some(listed.exits(0).json().as_array().unwrap().len())

@@ -173,8 +173,7 @@ impl Host for RealHost {
     }
 
     fn is_only_saving(&self, shim: ShimId) -> bool {
-        self.here.contains(&shim)
-            && self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.is_only_saving))
+        self.holder(shim).is_ok_and(|it| it.is_some_and(|it| it.is_only_saving))
     }
 
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()> {
@@ -316,11 +315,21 @@ pub(super) fn holder(folders: &Folders, slot: u16) -> io::Result<Option<SlotHold
     if_present(File::open(folders.lock(slot)))?.map_or(Ok(None), |file| SlotHolder::of(&file))
 }
 
+/// A start salvages before it has read the journal, so the remarks wait in a file.
 pub fn salvage(folders: &Folders, job: JobId) -> io::Result<Output> {
     let mut remarks = Remarks::default();
     let output = folders.salvage(job, &mut remarks);
-    remarks.notes.iter().for_each(|note| tracing::warn!(%job, "{note}"));
+    if !remarks.notes.is_empty() {
+        remarks.notes.iter().for_each(|note| tracing::warn!(%job, "{note}"));
+        salvage_notes(folders, job).into_iter().for_each(|note| remarks.note(note));
+        let _ = fs::write(folders.notes(job), remarks.notes.join("\0"));
+    }
     output
+}
+
+pub fn salvage_notes(folders: &Folders, job: JobId) -> Vec<String> {
+    let text = fs::read_to_string(folders.notes(job)).unwrap_or_default();
+    text.split('\0').filter(|it| !it.is_empty()).map(Into::into).collect()
 }
 
 /// A worker must start on a full disk. Nothing is lost: a salvage or a shim tries again.

@@ -14,7 +14,9 @@ use sealrun_protocol::JobId;
 use crate::handover::{Exit, Handover};
 use crate::slot::JobFiles;
 use crate::{Adoptee, End, Finished, Output, ShimId, SupervisorId, folders};
-pub use host::{RealHost, is_running_in, kill_tasks_in, results_in, salvage, shims_in};
+pub use host::{
+    RealHost, is_running_in, kill_tasks_in, results_in, salvage, salvage_notes, shims_in,
+};
 
 /// This machine's processes, and the runner's folder. An error may pass.
 pub trait Host: JobFiles {
@@ -28,7 +30,7 @@ pub trait Host: JobFiles {
     /// Whether that supervisor is known to have run in this very folder, since this machine started.
     fn is_own(&self, supervisor: SupervisorId) -> bool;
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool>;
-    /// Whether it has no task, and waits for room in this folder for output that only it holds.
+    /// Whether it has no task, and waits for room for output that only it holds.
     fn is_only_saving(&self, shim: ShimId) -> bool;
     /// Leaves no process in these slots, and saves what was in them.
     fn stop(&mut self, shims: &[ShimId]) -> io::Result<()>;

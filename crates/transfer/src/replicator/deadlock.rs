@@ -4,7 +4,7 @@
 
 use super::Replicator;
 use crate::{pieces::covers, window::stamp};
-use sealrun_protocol::{BlobId, quorum};
+use sealrun_protocol::{BlobId, blob::PIECES_PER_CHUNK, quorum};
 use std::time::Duration;
 
 impl Replicator {
@@ -20,7 +20,13 @@ impl Replicator {
     pub fn make_room_among(&mut self, results: &[BlobId], now: Duration) {
         let refused = results.iter().filter(|&&blob| self.status(blob).refused);
         let mut refused = Vec::from_iter(refused.map(|blob| &self.blobs[blob]));
-        refused.retain(|it| covers(&it.local, 0..it.item.count));
+        // This disk must be able to send it again, and its files give up what a quorum has had.
+        refused.retain(|it| {
+            let copies = self.mirrors.iter().filter_map(|mirror| mirror.copies.get(&it.item.blob));
+            !it.local.is_empty()
+                && copies.flat_map(|copy| copy.iter()).all(|run| covers(&it.local, run.clone()))
+                && self.pieces_on_quorum(it.item.blob) < PIECES_PER_CHUNK
+        });
         refused.sort_by_key(|tracked| tracked.rank);
         let Some((first, others)) = refused.split_first() else { return };
         let first = first.item.blob;

@@ -125,6 +125,6 @@ impl<D: Disk> Worker<D> {
 
     /// And its outcome is committed.
     pub(super) fn has_ended(&self, known: Job) -> bool {
-        known.phase == Phase::Ended && known.last_seq <= self.journal.committed()
+        known.phase == Phase::Ended && known.phase_seq <= self.journal.committed()
     }
 }

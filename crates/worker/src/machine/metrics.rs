@@ -69,7 +69,7 @@ impl<D: Disk> Worker<D> {
             ("kept_results", "Uncollected results past their retention", status.kept),
             (
                 "short_of_copies",
-                "Large results and inputs that lack a copy",
+                "Results, large inputs and journals that lack a copy",
                 status.short_of_copies,
             ),
             ("keys", "Spent idempotency keys", status.keys),

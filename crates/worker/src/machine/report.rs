@@ -56,8 +56,8 @@ pub struct Status {
     /// Why the settings in force are not all those of its files.
     pub settings_warning: Option<String>,
     pub mirrors_full: bool,
-    /// Large results and inputs that have yet to be copied to a mirror. 1 while it starts, since it
-    /// cannot count them yet.
+    /// Results and large inputs that have yet to be copied to a mirror, and 1 for a journal that has.
+    /// 1 while it starts, since it cannot count them yet.
     pub short_of_copies: usize,
     pub clock_offset_ms: u64,
     pub floor_ms: u64,
@@ -146,7 +146,29 @@ impl<D: Disk> Worker<D> {
                 }
             }
         }
-        Ok(json!({ "rows": rows, "next": (end <= self.journal.committed()).then_some(end) }))
+        let next = (end <= self.journal.committed()).then_some(end);
+        if next.is_none() {
+            rows.append(&mut self.rows_being_carried()?);
+        }
+        Ok(json!({ "rows": rows, "next": next }))
+    }
+
+    /// Compaction moves a job to a new entry at once, whose commit an outage can hold up for days.
+    fn rows_being_carried(&mut self) -> Result<Vec<Value>> {
+        let committed = self.journal.committed();
+        let moved = self
+            .state
+            .jobs
+            .iter()
+            .filter(|(_, known)| known.first_seq > committed && known.phase != Phase::Settled);
+        let mut rows = Vec::new();
+        for (job, known) in Vec::from_iter(moved.map(|(&job, &known)| (job, known))) {
+            let accepted = self.accepted(job, known)?;
+            if accepted.first_in.is_some_and(|seq| seq <= committed) {
+                rows.push(self.row(&accepted)?);
+            }
+        }
+        Ok(rows)
     }
 
     fn row(&mut self, accepted: &Accepted) -> Result<Value> {

@@ -45,18 +45,21 @@ impl<D: Disk> Worker<D> {
             || self.scheduler.jobs().any(|(_, active)| active.holds(blob.id))
     }
 
-    /// Blobs that are not known to have all their copies. After a start or a change of members,
-    /// that is every result until the mirrors have reported.
+    /// What is not known to have all its copies. After a start or a change of members,
+    /// that is every large result until the mirrors have reported.
     pub(super) fn short_of_copies(&self) -> usize {
         // Before it has read its journal, 0 would say that a disk can go.
         if !self.serving {
             return 1;
         }
         let members = self.journal.mirrors().map(PublicKeys::address);
-        match &self.space.short_of_copies {
+        let blobs = match &self.space.short_of_copies {
             Some((counted, count)) if members.eq(counted.iter().copied()) => *count,
             _ => self.state.blobs.len(),
-        }
+        };
+        // A result that is being stored may be one of those blobs already.
+        blobs.max(self.scheduler.storing())
+            + usize::from(self.commits.has_outcome() || self.journal.needs_this_disk())
     }
 
     /// A mirror has listed these. They may belong to a copy that has taken over from this one,

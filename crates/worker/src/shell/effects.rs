@@ -34,6 +34,9 @@ impl Shell {
             Effect::Recall => worker.handle_recalled(launcher.recall())?,
             Effect::Salvage(job) => {
                 let found = runner.try_salvage(job).map(|output| (output, runner.has_started(job)));
+                if found.is_ok() {
+                    worker.handle_salvage_notes(job, runner.salvage_notes(job));
+                }
                 worker.handle_salvaged(job, found)?;
             }
             Effect::ReadLog { session, job, stream, offset, blob: Some(blob) } => {

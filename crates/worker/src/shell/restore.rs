@@ -28,8 +28,9 @@ pub async fn recover(
     let identity = client.worker_keys(worker, mirrors.clone()).await?;
     setup::save_identity(dir, &identity, (owner.address(), Some(owner.public().clone())))?;
     let LinkConfig { relays, token, ca, proxy, .. } = link;
-    run_locked(dir, Config { relays, token, ca, proxy, mirrors, ..Config::default() }, None)
-        .await?;
+    // It starts no task, and the machine may have no sandbox.
+    let config = Config { relays, token, ca, proxy, mirrors, sandbox: false, ..Config::default() };
+    run_locked(dir, config, None).await?;
     for file in setup::check_alone(dir)?.include.iter().filter(|it| !dir.join(it).exists()) {
         tracing::warn!("put {} back before the start, from the folder `included`", file.display());
     }

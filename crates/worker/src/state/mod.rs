@@ -94,6 +94,8 @@ pub struct Job {
     pub first_seq: u64,
     /// The entry with the record that set its phase.
     pub last_seq: u64,
+    /// The first entry that had that record, which compaction may since have carried forward.
+    pub phase_seq: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -364,7 +366,15 @@ impl State {
 
     fn begin(&mut self, head: Head, phase: Phase, key_scope: Option<KeyScope>, seq: u64) {
         let claim = Claim::initial(key_scope);
-        let new = Job { grant: head.grant, phase, key_scope, claim, first_seq: seq, last_seq: seq };
+        let new = Job {
+            grant: head.grant,
+            phase,
+            key_scope,
+            claim,
+            first_seq: seq,
+            last_seq: seq,
+            phase_seq: seq,
+        };
         let job = self.jobs.entry(head.job).or_insert(new);
         job.first_seq = seq;
         if job.phase == phase {
@@ -381,8 +391,9 @@ impl State {
         let is_carried = job.phase == phase && job.last_seq < job.first_seq;
         if job.last_seq == UNWRITTEN && !is_new {
             // The open batch is getting its number, and has taken effect already.
-            job.last_seq = seq;
+            (job.last_seq, job.phase_seq) = (seq, job.phase_seq.min(seq));
         } else if is_carried || job.phase.leads_to(phase) {
+            job.phase_seq = if job.phase == phase { job.phase_seq } else { seq };
             (job.phase, job.last_seq) = (phase, seq);
         } else {
             // Stopping keeps a wrong record out of the journal. One that is there changes nothing.

@@ -19,7 +19,7 @@ impl<D: Disk> Worker<D> {
         let committed = self.journal.committed();
         let all = self.state.jobs.range(from..).map(|(&job, &known)| (job, known));
         let mut all =
-            all.filter(|(job, known)| self.is_kept(job, known) && known.last_seq <= committed);
+            all.filter(|(job, known)| self.is_kept(job, known) && known.phase_seq <= committed);
         let part = Vec::from_iter(all.by_ref().take(JOBS_PER_PART));
         let (next, mut rows) = (all.next().map(|(job, _)| job), Vec::new());
         for (job, known) in part {

@@ -1,6 +1,10 @@
 //! The folders that an earlier run left.
 
-use super::{Disposable, Packer, notes::upgraded, state::Packing};
+use super::{
+    Disposable, Packer,
+    notes::{remark, upgraded},
+    state::Packing,
+};
 use crate::{
     machine::{Effect, Result, Worker, commits::Step},
     state::Phase,
@@ -37,6 +41,13 @@ impl<D: Disk> Worker<D> {
             }
         }
         Ok(unproven)
+    }
+
+    /// What the runner has to say of a salvage. Call it before [`Self::handle_salvaged`].
+    pub fn handle_salvage_notes(&mut self, job: JobId, mut notes: Vec<String>) {
+        let outcome = self.scheduler.job_mut(job).outcome_mut().expect("it is packing or exited");
+        notes.retain(|note| !outcome.note.contains(note));
+        remark(outcome, notes, false);
     }
 
     /// What an earlier run left of a job, and whether it shows that the task started.
