@@ -6,6 +6,6 @@
 - **Cause.** The old shims retried their handovers for ever. The new worker found them, got EIO from their folder, and
   took that for a fault that would pass.
 - **Fix.** After 15 s of that error, the folder counts as deleted: its processes are killed, and their jobs are
-  `interrupted`. A disk that dies only after the new worker has found its shims is still waited for.
+  `interrupted`.
 - **Cost.** A task that still runs on such a disk is killed.
 - **Tests.** `testing/regressions/field/recover-hangs-after-a-disk-dies-under-a-job.py`.

@@ -92,7 +92,7 @@ def attempt(name):
     try:
         with Rig() as rig:
             Trial(rig, name).run(*name.split())
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         return f"{name}: {error}"
 
 
