@@ -74,6 +74,9 @@ impl Staging {
         let mut members = staging.manifest.members().iter().zip(&staging.in_place);
         let any_in_place = members.any(|(member, &in_place)| in_place && member.len > 0);
         staging.resumed = any_in_place || staging.stage.names().at(dir)?.next().is_some();
+        if staging.resumed {
+            staging.drop_cached_bytes();
+        }
         Ok(staging)
     }
 
@@ -142,7 +145,11 @@ impl Staging {
             self.write_whole(name.as_bytes(), target).at(self.path(member))?;
         }
         let written = files.chain(links).map(|at| self.stage.reopen(at.to_string().as_bytes()));
-        self.root.sync_files(members.len(), written).at(&self.dir)?;
+        // A second sync would succeed without writing what this one has lost.
+        self.root
+            .sync_files(members.len(), written)
+            .inspect_err(|_| _ = self.clear())
+            .at(&self.dir)?;
         // Whoever put a file in its place may not have synced it, or its name.
         let saved = (0..members.len()).filter(|&at| self.placement.is_saved(at));
         for at in saved.clone().filter(|&at| self.in_place[at] && members[at].kind.is_file()) {
@@ -216,6 +223,21 @@ impl Staging {
             let age = Duration::from_micros((last_rank - rank).into());
             self.partial(member, false)?.set_modified(now - age)
         })
+    }
+
+    /// After a failed write Linux goes on showing bytes that the disk lacks, and whoever was told of
+    /// that failure may have died. So what is read back must come from the disk.
+    fn drop_cached_bytes(&self) {
+        let members = self.manifest.members().iter().enumerate();
+        for (member, _) in
+            members.filter(|(at, it)| it.kind.is_file() && self.placement.is_saved(*at))
+        {
+            let file = match self.in_place[member] {
+                true => self.root.read(self.placement.path(member)),
+                false => self.stage.read(member.to_string().as_bytes()),
+            };
+            file.iter().for_each(|file| sealrun_storage::os::evict(file, 0..0));
+        }
     }
 
     fn read(&self, member: usize, bytes: &mut [u8], offset: u64) -> io::Result<()> {
