@@ -105,7 +105,6 @@ impl Client {
         let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<_>>>()?;
         self.call_for(limit, |client| async move {
-            client.check_moves(specs.clone().into_iter()).await?;
             let ids = match client.submit_many(specs).await {
                 Err(ref error @ Error::PartlySent { ref sent, .. }) => {
                     return Ok((sent.clone(), client.is_late(), Some(error.to_string())));
@@ -218,6 +217,7 @@ impl Client {
         let (client, runtime) = self.parts()?;
         Ok(Feed::start(&runtime, |items| async move {
             let (client, mut ids) = (client.within(limit), Vec::new());
+            read_home(&client).await?;
             for job in &jobs {
                 let Some(id) = find(&client, job).await? else {
                     let _ = items.send(Item::json(&json!({ "remaining": jobs }))).await;
@@ -249,6 +249,7 @@ impl Client {
                 let sent = block_in_place(|| items.blocking_send(Item::Log(name, bytes.into())));
                 sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
+            read_home(&client).await?;
             let id = client.resolve(&job).await?;
             match tail {
                 Some(lines) => client.tail(id, lines, follow, sink).await,
@@ -276,8 +277,12 @@ impl Client {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let (client, runtime) = self.parts()?;
-        let work = work(client.within(limit));
-        Ok(Call::start(&runtime, async move { Ok(vec![Item::json(&work.await?)]) }))
+        let client = client.within(limit);
+        let work = work(client.clone());
+        Ok(Call::start(&runtime, async move {
+            read_home(&client).await?;
+            Ok(vec![Item::json(&work.await?)])
+        }))
     }
 
     fn parts(&self) -> PyResult<(rust::Client, Handle)> {
@@ -324,6 +329,11 @@ impl TryFrom<Spec> for rust::Spec {
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;
         Ok(Self { worker, task, params, key, readers, ttl, again, leave, ..Self::default() })
     }
+}
+
+/// So that each call acts as a new command would. What a locked home means is for the call to say.
+async fn read_home(client: &rust::Client) -> Result<()> {
+    within(None, client.read_home()).await.map(drop)
 }
 
 /// `None` if time runs out before a worker has answered.

@@ -140,6 +140,11 @@ pub enum Error {
     #[error("this home's identity was replaced after the client was opened; open a new client")]
     Replaced,
     #[error(
+        "this home's identity was replaced during the wait for job {0:.12}, which goes on; wait for \
+         it again, with a new command or client"
+    )]
+    ReplacedDuring(JobId),
+    #[error(
         "the outbox {path:?} is damaged at byte {offset}, so a request that was sent may be missing \
          from it; `sealrun repair` keeps all that is readable"
     )]
@@ -186,7 +191,7 @@ impl Error {
             Self::NameTaken(_) => "name_taken",
             Self::Unreachable { .. } => "unreachable",
             Self::OtherRelay(_) => "other_relay",
-            Self::Denied(..) | Self::Replaced => "denied",
+            Self::Denied(..) | Self::Replaced | Self::ReplacedDuring(_) => "denied",
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
             Self::Spec { source, .. } => source.code(),
@@ -243,6 +248,7 @@ impl Error {
     pub fn job(&self) -> Option<JobId> {
         match self {
             Self::Spec { source, .. } => source.job(),
+            Self::ReplacedDuring(job) => Some(*job),
             Self::Plan(
                 PlanError::AlreadyOpen(job)
                 | PlanError::KeyTaken(job)

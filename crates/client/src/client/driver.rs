@@ -53,6 +53,7 @@ impl Client {
             let link = Link::connect_early(home.relays().clone(), home.identity(), Lane::Control);
             let sender = link.sender();
             tokio::spawn(drive(Arc::downgrade(&self.0), link));
+            tokio::spawn(super::watch::during_waits(Arc::downgrade(&self.0)));
             sender
         })
     }

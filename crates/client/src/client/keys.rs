@@ -3,7 +3,7 @@
 use super::{Client, sharing::Owner};
 use crate::{
     Error, Result, Spec,
-    core::{KeyJobs, KeyWord},
+    core::{KeyJobs, KeyWord, Spread},
 };
 use futures_util::future::join_all;
 use sealrun_protocol::{
@@ -51,10 +51,8 @@ impl Client {
     }
 
     /// Fails if one of these keyed jobs is open on a worker to which the set no longer gives it.
-    pub async fn check_moves(&self, specs: impl Iterator<Item = Spec>) -> Result<()> {
-        if self.state().core.book().workers().nth(1).is_none() {
-            return Ok(());
-        }
+    /// Submitting checks that too, but only for the part that it is given.
+    pub async fn check_moves(&self, specs: impl Iterator<Item = Spec>) -> Result<Spread> {
         let (mut drafts, mut workers) = (Vec::new(), Default::default());
         for (index, spec) in specs.enumerate() {
             let worker = self
@@ -63,7 +61,10 @@ impl Client {
                 .map_err(Error::at_index(index))?;
             drafts.push(self.outline(worker, spec).map_err(Error::at_index(index))?.draft);
         }
-        self.look(move |transaction| transaction.check_moves(&drafts)).await
+        self.look(move |transaction| {
+            transaction.check_moves(&drafts).map(|()| Spread::of_drafts(&drafts))
+        })
+        .await
     }
 
     /// A key that its own worker has spent starts nothing, whoever else was given it. So if `attempt`
@@ -73,8 +74,7 @@ impl Client {
         mut specs: Vec<Spec>,
         attempt: impl Fn(Vec<Spec>) -> F,
     ) -> Result<T> {
-        let has_rivals = self.state().core.book().workers().nth(1).is_some();
-        if !has_rivals || specs.iter().all(|it| it.key.is_none() || it.again) {
+        if specs.iter().all(|it| it.key.is_none() || it.again) {
             return attempt(specs).await;
         }
         match attempt(specs.clone()).await {

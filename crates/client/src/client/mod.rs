@@ -25,6 +25,7 @@ mod suspension;
 mod tests;
 mod turns;
 mod updates;
+mod watch;
 mod work;
 mod workers;
 

@@ -10,13 +10,17 @@ use crate::{
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
     BlobId, JobId, Rng,
+    blob::Shape,
     job::{Blob, Payload},
     limits::{MAX_INLINE_BYTES, MAX_LIFETIME_MS},
 };
 use sealrun_storage::os;
+use sealrun_transfer::piece_file::{Access, PieceFile};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
+    io::ErrorKind,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -67,13 +71,38 @@ pub fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<S
     spools.iter_mut().for_each(|spool| drop(spool.path.take_if(is_claimed)));
 }
 
+/// The inputs that requests with the draft's key have yet to send.
+pub fn awaited(transaction: &mut Transaction, draft: &Draft) -> Result<Vec<Blob>> {
+    let Some(key) = &draft.key else { return Ok(Vec::new()) };
+    transaction.recall_key(draft.worker, key)?;
+    let state = transaction.state();
+    let inputs = state.core.book().keyed(draft.worker, key).filter_map(|(_, it)| it.inputs());
+    Ok(inputs.filter(|it| it.1 == InputUse::Needed).map(|(blob, _)| blob.clone()).collect())
+}
+
+/// Whether sealed inputs are gone or damaged. It reads them all, so the outbox should not be held.
+pub fn is_unusable(home: &Home, blob: &Blob) -> bool {
+    let file = match PieceFile::open(&home.spool(blob.id), blob.id) {
+        Ok(file) => file,
+        Err(error) => return error.kind() == ErrorKind::NotFound,
+    };
+    let is_bad = |run: Range<u32>| {
+        !file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
+    };
+    Shape::of(blob).is_ok_and(|it| (0..it.chunks()).map(|chunk| it.pieces_of(chunk)).any(is_bad))
+}
+
 /// Lets the draft take over from requests with its key whose inputs can no longer be sent.
-pub fn note_losses(transaction: &mut Transaction, home: &Home, draft: &Draft) -> Result<()> {
+pub fn note_losses(
+    transaction: &mut Transaction,
+    draft: &Draft,
+    unusable: &[BlobId],
+) -> Result<()> {
     let Some(key) = &draft.key else { return Ok(()) };
     transaction.recall_key(draft.worker, key)?;
     let core = &mut transaction.state().core;
     let is_lost = |(_, entry): &(JobId, &Entry)| match entry.inputs() {
-        Some((blob, InputUse::Needed)) => matches!(home.spool(blob.id).try_exists(), Ok(false)),
+        Some((blob, InputUse::Needed)) => unusable.contains(&blob.id),
         _ => false,
     };
     let lost = Vec::from_iter(core.book().keyed(draft.worker, key).filter(is_lost).map(|it| it.0));

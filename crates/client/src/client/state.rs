@@ -45,6 +45,8 @@ pub struct State {
     pub(super) with_inputs: Vec<JobId>,
     /// Whether the outbox is being read for requests that are held back.
     pub(super) is_reading: bool,
+    /// Whether another process has changed the home's key, so that no worker will answer.
+    pub(super) is_replaced: bool,
     pub(super) waker: Option<Waker>,
 }
 
@@ -75,6 +77,7 @@ impl State {
             uploads: HashMap::new(),
             with_inputs: Vec::new(),
             is_reading: false,
+            is_replaced: false,
             waker: None,
         }
     }

@@ -7,11 +7,15 @@ use super::{
     spool::{self, Spool},
     store::Transaction,
 };
-use crate::{Error, Result, core::Draft, transfers::packing};
+use crate::{
+    Error, Result,
+    core::{Draft, Spread},
+    transfers::packing,
+};
 use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    Address, Hash, JobId,
+    Address, BlobId, Hash, JobId,
     job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
     source::Source,
@@ -58,6 +62,8 @@ pub struct Spec {
     /// The input files for which that was chosen, as [`Client::identify`] found them. Any others are
     /// then an error, and not another job.
     pub contents: Option<Hash>,
+    /// For part of a set that is submitted in several calls: what [`Client::check_moves`] gave.
+    pub spread: Option<Spread>,
 }
 
 /// What [`Client::rehearse`] finds of one job.
@@ -119,8 +125,10 @@ impl Client {
         self.allowing_spent_keys(specs, |specs| self.submit_in_waves(specs)).await
     }
 
-    async fn submit_in_waves(&self, specs: Vec<Spec>) -> Result<Vec<JobId>> {
+    async fn submit_in_waves(&self, mut specs: Vec<Spec>) -> Result<Vec<JobId>> {
         let workers = self.prepare_workers(&specs).await?;
+        let spread = Spread::of(specs.iter().map(|it| (workers[&it.worker], &it.key)));
+        specs.iter_mut().for_each(|it| _ = it.spread.get_or_insert_with(|| spread.clone()));
         let sources = self.inner_sources(&specs, &workers).await?;
         if sources.iter().all(Vec::is_empty) {
             return self.submit_together(specs, &workers).await;
@@ -296,9 +304,10 @@ impl Client {
             let mut spare = None;
             if bytes > MAX_INLINE_BYTES as u64 {
                 self.expect_transfer();
+                let unusable = self.unusable_inputs(draft.clone()).await?;
                 let (home, draft) = (self.home().clone(), draft.clone());
                 let earlier = self.transact(move |transaction| {
-                    spool::note_losses(transaction, &home, &draft)?;
+                    spool::note_losses(transaction, &draft, &unusable)?;
                     spool::take_spare(transaction, &home, &draft, bytes)
                 });
                 spare = earlier.await?;
@@ -322,6 +331,13 @@ impl Client {
             draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
         Ok((draft, spool))
+    }
+
+    async fn unusable_inputs(&self, draft: Draft) -> Result<Vec<BlobId>> {
+        let blobs = self.look(move |transaction| spool::awaited(transaction, &draft)).await?;
+        let home = self.home().clone();
+        let unusable = blobs.into_iter().filter(move |blob| spool::is_unusable(&home, blob));
+        Ok(on_thread(|| unusable.map(|blob| blob.id).collect()).await)
     }
 
     pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {
@@ -360,6 +376,7 @@ impl Client {
             again,
             leave,
             intent,
+            spread: spec.spread,
             ..Draft::new(worker, Action::Run(task))
         };
         Ok(Outline { draft, files, urls })

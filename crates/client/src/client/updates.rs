@@ -1,6 +1,6 @@
 //! Waiting for jobs to change.
 
-use super::Client;
+use super::{Client, store::is_whole};
 use crate::{Error, Given, Job, JobState, Result};
 use sealrun_protocol::JobId;
 use std::{
@@ -127,7 +127,28 @@ impl Client {
         self.follow(&[id], goal).await?.next().await.expect("one job is followed")
     }
 
+    /// Those that this process is sending already have been checked.
+    async fn check_pending(&self, ids: &[JobId]) -> Result<()> {
+        let mut jobs = ids.to_vec();
+        {
+            let core = &self.state().core;
+            let may_be_pending =
+                |job| !is_whole(core.book(), job) || core.book().pending_reagent(job).is_some();
+            jobs.retain(|&job| may_be_pending(job) && !core.is_sent(job));
+        }
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        self.look(move |it| {
+            jobs.into_iter().try_for_each(|job| it.recall(job).and_then(|()| it.check_pending(job)))
+        })
+        .await
+    }
+
     pub(super) async fn follow(&self, ids: &[JobId], goal: Goal) -> Result<Updates> {
+        if !matches!(goal, Goal::Reply | Goal::Observed) {
+            self.check_pending(ids).await?;
+        }
         let ((sender, changed), jobs) = (mpsc::unbounded_channel(), ids.to_vec());
         let remaining = ids.iter().map(|id| (*id, None)).collect();
         // Made first, so that dropping this call unsubscribes.
@@ -244,6 +265,11 @@ impl Updates {
                 Goal::Reply => JobState::of(entry) != JobState::Pending || entry.is_held_up(),
                 Goal::Changes | Goal::Observed | Goal::Outcome | Goal::Described => false,
             };
+        if !is_done && state.is_replaced {
+            drop(state);
+            self.finish(id);
+            return Some(Err(Error::ReplacedDuring(id)));
+        }
         if !is_done && self.goal != Goal::Changes {
             return None;
         }

@@ -191,7 +191,7 @@ impl Client {
         let named = || self.state().core.book().names().get(worker).copied();
         let find = || named().or_else(|| worker.parse().ok());
         // Another process may have added the name, or given it to another worker.
-        self.look(|_| Ok(())).await?;
+        self.read_home().await?;
         if find().is_none() {
             Box::pin(self.discover_workers()).await?;
         }

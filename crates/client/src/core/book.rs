@@ -215,6 +215,22 @@ impl Book {
             .find(|(job, it)| consumes(it) && self.may_have_run(*job, worker))
     }
 
+    /// Whether an open job's task may have `require_key` at its receipt, although the saved one has not.
+    pub(super) fn may_have_gained_mark(&self, entry: &Entry) -> bool {
+        /// A command that reaches its worker gets the tasks just before the receipt.
+        const SAME_COMMAND_MS: u64 = 10_000;
+        let card = self.worker(entry.worker).and_then(|it| it.card.as_ref());
+        let is_fresh = card.zip(entry.receipt.as_ref()).is_some_and(|(card, receipt)| {
+            card.time_ms.saturating_add(SAME_COMMAND_MS) >= receipt.statement.time_ms
+        });
+        entry.task().is_some() && !is_fresh
+    }
+
+    /// A reagent's request from here that has no answer, and must not go beside another worker's.
+    pub fn pending_reagent(&self, job: JobId) -> Option<&Entry> {
+        self.job(job).filter(|it| it.may_repeat() && it.needed_key() && !it.again)
+    }
+
     /// The jobs at other workers with this key or a lookalike.
     pub(super) fn alike_elsewhere<'a>(
         &'a self,
@@ -391,6 +407,7 @@ impl Book {
                 row.inspect(|row| _ = self.tagged.remove(row));
                 self.set(job, |entry| entry.seen = true);
             }
+            Fact::Again => self.set(job, |entry| entry.again = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

@@ -25,6 +25,8 @@ pub struct Entry {
     /// A validly signed statement that cannot be true together with the others.
     pub contradiction: Option<Box<Held>>,
     pub cancel: bool,
+    /// See [`Fact::Again`].
+    pub again: bool,
     pub running: bool,
     pub shown: bool,
     pub saved: bool,
@@ -255,6 +257,7 @@ impl Entry {
             (self.deleted, Fact::Deleted),
             (self.replaced, Fact::Replaced),
             (self.left, Fact::Left),
+            (self.again, Fact::Again),
             (self.cancel_left, Fact::CancelLeft),
             (self.seen, Fact::Seen),
         ];

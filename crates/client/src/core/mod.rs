@@ -29,6 +29,7 @@ mod loans;
 mod locate;
 mod mailbox;
 mod merge;
+mod moves;
 mod news;
 mod overtaken;
 mod path;
@@ -47,6 +48,7 @@ pub use entry::{Delay, Entry, Hint, Said};
 pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
+pub use moves::Spread;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
 pub use seen::Given;
@@ -85,6 +87,8 @@ pub struct Core {
     /// Nothing is sent on the bulk lane before that, or its first connection would seem to have lost it.
     bulk_was_up: bool,
     has_acted: bool,
+    /// Jobs whose cancels have been read since then. Their later records may yet end them.
+    cancelled: Vec<JobId>,
     lost_at: Option<Duration>,
     /// Whether a connection has ended, and no try at another has failed yet.
     is_moving: bool,
@@ -161,6 +165,7 @@ impl Core {
             link_is_up: false,
             bulk_was_up: false,
             has_acted: false,
+            cancelled: Vec::new(),
             lost_at: None,
             is_moving: false,
             had_outage: false,
@@ -198,6 +203,7 @@ impl Core {
             self.settle(job, false);
             self.events.push_back(Event::Changed(job));
         }
+        self.cancelled.extend((cancels && self.has_acted).then_some(job));
         if cancels && self.book.answering(job).is_some_and(|(job, _)| self.is_tracked(job)) {
             self.ask_about(job, false);
         }
@@ -402,6 +408,8 @@ impl Core {
     }
 
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
+        // The process that saved such a cancel may have had no link.
+        std::mem::take(&mut self.cancelled).into_iter().for_each(|job| self.follow(job, true));
         self.asked_at.get_or_insert(now.tick);
         while self.link_is_up && self.commands.is_empty() {
             let Some(&worker) = self.active.first() else { break };

@@ -1,7 +1,7 @@
 //! Decides whether what a user submits is a new job or one that exists, and signs the new ones.
 
 use super::{
-    Core, Entry, Fact, Record, key_tag, key_tags,
+    Core, Entry, Fact, Record, Spread, key_tags,
     record::{stem_tag, work_tag},
 };
 use sealrun_protocol::{
@@ -10,7 +10,6 @@ use sealrun_protocol::{
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
-    param,
     signed::Signed,
     source::Source,
 };
@@ -35,6 +34,8 @@ pub struct Draft {
     /// It may be [left](Core::leave), and so lives for 7 days by default.
     pub leave: bool,
     pub intent: Option<Hash>,
+    /// Of the set that it belongs to, which is by default all that is planned with it.
+    pub spread: Option<Spread>,
 }
 
 /// Make the records durable, then [`Core::apply`] them, then [`Core::track`] the jobs.
@@ -142,6 +143,7 @@ impl Draft {
             lifetime_ms,
             again,
             leave: false,
+            spread: None,
             intent,
         }
     }
@@ -170,11 +172,14 @@ impl Core {
         let (mut jobs, mut bodies, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
         let (mut planned, mut consumers) = (BTreeMap::new(), Consumers::default());
         let (reagents, mut outdone) = (self.reagents(&drafts), Vec::new());
+        let (spread, moves) = (Spread::of_drafts(&drafts), self.check_moves(&drafts));
+        let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
             let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
             let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
             let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
+            let possible = (!again).then(|| self.possible_consumer(&draft, &spread)).flatten();
             let mut request = self.undated(draft).map_err(fail)?;
             let (work, keyed) = (work_tag(&request), request.key.is_some());
             // A worker that is on answers at once, and so says these things itself.
@@ -198,7 +203,8 @@ impl Core {
                 };
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
-                self.check_readers(&request, job).map_err(fail)?;
+                self.check_readers(&request, job, planned_readers.get(&job)).map_err(fail)?;
+                insisted.extend((again && self.book.pending_reagent(job).is_some()).then_some(job));
                 // An intent outlasts the meaning of a worker's name.
                 if let Some(entry) = self.book.job(job)
                     && entry.worker != request.worker
@@ -224,9 +230,9 @@ impl Core {
                 }
             }
             if !again {
-                self.check_other_workers(&request, &mut consumers).map_err(fail)?;
+                self.check_other_workers(&request, possible, &mut consumers).map_err(fail)?;
             }
-            request.key_status = self.key_status(&request, again, &reagents);
+            request.key_status = self.key_status(&request, again, possible, &reagents);
             if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {
                 return Err(fail(PlanError::Misfit(why)));
             }
@@ -236,6 +242,9 @@ impl Core {
                 return Err(fail(PlanError::TooLarge));
             }
             let job = Request::id_of(&body);
+            planned_readers.insert(job, request.readers.clone());
+            insisted
+                .extend((again && request.key_status == Some(KeyStatus::Needed)).then_some(job));
             let earlier = planned.insert(name.unwrap_or(work), job);
             // So at most one job of a piece of work waits to be seen, and history can find it.
             match earlier {
@@ -247,6 +256,8 @@ impl Core {
             bodies.push(body);
             fresh.push((job, intent.filter(|_| !keyed), request.action == Action::CancelKey));
         }
+        // The other errors say more.
+        moves?;
         self.started_ms.get_or_insert(now.wall_ms);
         let mut records = Vec::new();
         let signed = Signed::batch(&self.identity, Label::Request, bodies);
@@ -255,35 +266,8 @@ impl Core {
             records.extend(cancels.then_some(Record::Job(job, Fact::Cancel)));
         }
         records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
+        records.extend(insisted.into_iter().map(|job| Record::Job(job, Fact::Again)));
         Ok(Plan { jobs, records })
-    }
-
-    /// Stops a set of jobs that has been turned to another worker while the first may still run it.
-    /// A set that gives one key to both workers means both. The jobs with each key must be in the book.
-    pub fn check_moves(&self, drafts: &[Draft]) -> Result<(), (usize, PlanError)> {
-        let given = BTreeSet::from_iter(drafts.iter().map(|it| (it.worker, it.key.as_ref())));
-        for (index, Draft { worker, action, params, key, again, .. }) in drafts.iter().enumerate() {
-            let Some(key) = key.as_ref().filter(|_| !again) else { continue };
-            let mut own = self.book.tagged(key_tag(*worker, key));
-            if own.any(|(_, entry)| !entry.is_turned_away()) {
-                continue;
-            }
-            let task = || self.book.worker(*worker)?.task(action.task()?);
-            let values = |params| param::canonical(task().map_or(&[], |it| &it.params), params);
-            let open = self.book.alike_elsewhere(*worker, key).find(|&(job, entry)| {
-                entry.key.as_ref() == Some(key)
-                    && !given.contains(&(entry.worker, Some(key)))
-                    && self.book.is_open(job)
-                    && entry.request.as_ref().is_some_and(|(first, _)| {
-                        first.action == *action && values(&first.params) == values(params)
-                    })
-            });
-            if let Some((job, entry)) = open {
-                let worker = self.book.name_of(entry.worker);
-                return Err((index, PlanError::Elsewhere { worker, job }));
-            }
-        }
-        Ok(())
     }
 
     /// An open or unseen job with this tag stops the draft or gives way to it, and so must be in the book
@@ -372,12 +356,21 @@ impl Core {
         .map(|(job, _)| job)
     }
 
-    /// A repeat must not pass for a change of who may read the job.
-    fn check_readers(&self, repeat: &Request, job: JobId) -> Result<(), PlanError> {
+    /// A repeat must not pass for a change of who may read the job. One that is only `planned` is not
+    /// in the book, and comes with its readers.
+    fn check_readers(
+        &self,
+        repeat: &Request,
+        job: JobId,
+        planned: Option<&Option<Vec<Reader>>>,
+    ) -> Result<(), PlanError> {
         let request_of = |job| Some(&self.book.job(job)?.request.as_ref()?.0);
-        let Some(own) = request_of(job) else { return Ok(()) };
+        let Some(own) = request_of(job).or(planned.and(Some(repeat))) else { return Ok(()) };
         let first = self.book.answering(job).and_then(|(first, _)| request_of(first));
-        let named = own.readers.as_ref().or(first.and_then(|first| first.readers.as_ref()));
+        let named = planned
+            .unwrap_or(&own.readers)
+            .as_ref()
+            .or(first.and_then(|first| first.readers.as_ref()));
         let of_task = || Some(&self.book.worker(own.worker)?.task(own.task()?)?.readers);
         let fixed = named.or_else(of_task).map_or(&[][..], Vec::as_slice);
         repeat.reader_change(fixed).map_or(Ok(()), |why| Err(PlanError::Readers { job, why }))
@@ -387,6 +380,7 @@ impl Core {
     fn check_other_workers(
         &self,
         request: &Request,
+        possible: Option<JobId>,
         seen: &mut Consumers,
     ) -> Result<(), PlanError> {
         let book = &self.book;
@@ -395,7 +389,9 @@ impl Core {
         let is_rival =
             |other| other != request.worker && (consumes || book.requires_key(other, task));
         // Workers may give the task different names, and may differ on whether it needs a key.
-        let consumer = consumes.then(|| book.consumer_elsewhere(request.worker, key)).flatten();
+        let possible = possible.and_then(|job| Some((job, book.job(job)?)));
+        let consumer =
+            consumes.then(|| book.consumer_elsewhere(request.worker, key).or(possible)).flatten();
         let namesake = |&(job, entry): &(JobId, &Entry)| {
             (is_rival(entry.worker) || entry.needed_key())
                 && entry.task() == Some(task)
@@ -431,13 +427,20 @@ impl Core {
     }
 
     /// The saved tasks may be old, so the worker is told what would have stopped the request.
-    fn key_status(&self, request: &Request, again: bool, reagents: &Reagents) -> Option<KeyStatus> {
+    fn key_status(
+        &self,
+        request: &Request,
+        again: bool,
+        possible: Option<JobId>,
+        reagents: &Reagents,
+    ) -> Option<KeyStatus> {
         let (worker, key) = (request.worker, request.key.as_ref()?);
         if self.book.requires_key(worker, request.task()?) {
             return Some(KeyStatus::Needed);
         }
         let mut planned = reagents.get(&stem_tag(key)).into_iter().flatten();
         let is_spent = planned.any(|(other, at)| *at != worker && job_key::alike(key)(other))
+            || possible.is_some()
             || self.book.consumer_elsewhere(worker, key).is_some();
         (is_spent && !again).then_some(KeyStatus::SpentElsewhere)
     }

@@ -109,6 +109,9 @@ pub enum Fact {
     /// A call was about to pass on its output, so a mere look at its end does not make it seen.
     #[n(50)]
     Unprinted,
+    /// Its user has said that it is meant even if another worker has its key.
+    #[n(47)]
+    Again,
     /// This home has made the left item with this ID, for this job and perhaps others.
     #[n(46)]
     Item(#[n(0)] Hash),

@@ -70,7 +70,7 @@ impl Core {
 
 impl Entry {
     /// A cancel must still reach the worker.
-    fn may_repeat(&self) -> bool {
+    pub(super) fn may_repeat(&self) -> bool {
         self.made_ms.is_some() && self.is_open() && self.receipt.is_none() && !self.cancel
     }
 

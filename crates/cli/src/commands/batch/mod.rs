@@ -69,6 +69,8 @@ pub struct Batch {
     /// `--again` may then have been said for those rows, and must not spend a reagent unasked.
     #[arg(skip)]
     has_keyless_rows: bool,
+    #[arg(skip)]
+    spread: Option<sealrun_client::core::Spread>,
 }
 
 pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
@@ -84,7 +86,7 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
         found = rehearsed.map_err(|error| args.blame(error, |index| &jobs[index]))?;
     }
     let moves = client.check_moves(jobs.iter().map(|job| args.spec(job))).await;
-    moves.map_err(|error| args.blame(error, |index| &jobs[index]))?;
+    args.spread = Some(moves.map_err(|error| args.blame(error, |index| &jobs[index]))?);
     if args.check {
         for Job { row, worker, task, key, params, .. } in &jobs {
             output::json(
@@ -274,6 +276,7 @@ impl Batch {
             readers: self.sharing.readers(),
             ttl: self.ttl,
             leave: self.leave,
+            spread: self.spread.clone(),
             // Only its series can say whether a row without a key is a second run.
             again: self.again && !self.has_keyless_rows || job.key.is_none(),
             ..Spec::default()

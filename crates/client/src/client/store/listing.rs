@@ -16,12 +16,16 @@ impl Transaction<'_> {
     /// See [`crate::Client::resume`].
     pub fn resume(&mut self) -> Result<Vec<JobId>> {
         self.recall_open()?;
+        let mut jobs: Vec<_> = listed(self.state().core.book()).collect();
+        // Waiting for one of these gives the reason.
+        let held = HashSet::<_>::from_iter(
+            jobs.iter().copied().filter(|job| self.check_pending(*job).is_err()),
+        );
         let core = &mut self.state().core;
-        let mut jobs: Vec<_> = listed(core.book()).collect();
         jobs.retain(|job| core.book().is_open(*job));
         // Parked jobs became known last. Those made elsewhere have no time, and stay in order.
         jobs.sort_by_cached_key(|job| core.book().job(*job).and_then(|entry| entry.made_ms));
-        jobs.iter().for_each(|job| core.track(*job));
+        jobs.iter().filter(|job| !held.contains(job)).for_each(|job| core.track(*job));
         Ok(jobs)
     }
 
@@ -32,9 +36,13 @@ impl Transaction<'_> {
         let mut jobs: Vec<_> =
             listed(state.core.book()).filter_map(|job| state.view_at(job, now_ms)).collect();
         let workers = state.core.book().worker_records();
+        // History may have one of these as it was before its answer.
+        let aliases = state.core.book().jobs().into_iter().filter(|(_, it)| it.alias().is_some());
+        let aliases = Vec::from_iter(aliases.map(|(job, _)| job));
         drop(state);
         let mut seen = HashSet::new();
         jobs.retain(|job| seen.insert(job.job));
+        seen.extend(aliases);
         if limit > 0 {
             let history = self.history()?;
             let older = newest_of(history, &workers, limit, now_ms)?;

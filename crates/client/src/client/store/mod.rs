@@ -4,6 +4,7 @@ mod abridging;
 mod listing;
 mod merging;
 mod requests;
+mod rivals;
 mod rolling;
 
 pub use super::state::State;

@@ -21,8 +21,13 @@ impl Transaction<'_> {
             }
         }
         self.recall_rivals(&drafts)?;
+        let agains = Vec::from_iter(drafts.iter().map(|draft| draft.again));
         let plan = self.state().core.plan(drafts, self.now());
-        plan.map_err(|(index, error)| Error::at_index(index)(error.into()))
+        let plan = plan.map_err(|(index, error)| Error::at_index(index)(error.into()))?;
+        for (index, &job) in plan.jobs.iter().enumerate().filter(|(index, _)| !agains[*index]) {
+            self.check_pending(job).map_err(Error::at_index(index))?;
+        }
+        Ok(plan)
     }
 
     /// Fails if the outbox is known to lack a file.

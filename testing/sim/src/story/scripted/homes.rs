@@ -173,3 +173,23 @@ fn a_home_with_an_old_card_finds_the_new_members() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn a_client_that_has_acted_sends_a_cancel_that_another_command_could_not() -> Result<(), Violation>
+{
+    let mut story = Story::settled(0)?;
+    let [first, cancelled, later] = [(); 3].map(|()| story.draft("quick"));
+    story.world.submit(0, vec![first]);
+    let job = story.world.command_beside(0, |it| {
+        let job = it.save(vec![cancelled])?[0];
+        it.cancel(job)
+    });
+    let job = job.expect("the disk is sound");
+    story.world.submit(0, vec![later]);
+    story.world.run_for(std::time::Duration::from_secs(20))?;
+    let is_open = story
+        .world
+        .command_beside(0, |it| it.recall(job).map(|()| it.state().core.book().is_open(job)));
+    assert!(!is_open.expect("the disk is sound"));
+    Ok(())
+}
