@@ -69,9 +69,7 @@ adds rows to the older run, whose number may then be the higher. So a run notes 
 
 ## What it cannot do
 - A machine knows only what has arrived. Work that is submitted on both between two synchronisations runs twice, unless it has a key.
-- A tool that puts an older file over a newer one, or deletes files that the other side never had, is restoring a backup. Plain `rsync -a` without
-  `-u`, and `--delete`, do so. Only files that never grow would survive the first, and nothing inside the home survives the second.
-- `rsync -u` compares whole seconds, and so [can take back a segment's last second](bugs/rsync-takes-back-a-homes-last-second.md) where no hard link keeps it.
-- A virtual machine that is cloned with its memory keeps its boot ID.
+- A tool could put an older file over a newer one, and a virtual machine that is cloned with its memory keeps its boot ID. Both lost requests until
+  [segments were named for their contents](names-for-contents.md). Nothing inside the home survives a tool that deletes files.
 - The first command after a boot must write a segment, so it fails on a disk that is quite full, even if it only reads.
 - NFS was imitated by processes with different boot IDs on one disk. No file server was tried.

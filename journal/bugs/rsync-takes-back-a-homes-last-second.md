@@ -31,3 +31,6 @@ The simulator's disks have hard links only in the story below.
 | The length in the name of an empty file, renamed at each sync | Not built. It should close the rest, but makes every turn list the folder, and would stop a machine whenever the other was writing during a synchronisation. |
 
 Tests: `client/rsync-takes-back-a-homes-last-second`, `client/rsync-takes-back-a-reagents-request`, and the story `a_shorter_copy_of_a_segment_takes_back_no_request`.
+
+The links still ran a reagent twice on Windows, without hard links, with `--inplace`, and once an old segment's link was deleted. They are gone:
+[a segment is now named for its content](../names-for-contents.md). `client/rsync-takes-back-a-request-that-no-link-keeps` tests `--inplace`.

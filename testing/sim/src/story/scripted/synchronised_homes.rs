@@ -300,7 +300,13 @@ fn check(
     cancelled: &BTreeSet<JobId>,
 ) -> Result<()> {
     for job in cancelled {
-        assert!(home.state().core.book().job(*job).is_some_and(|it| it.cancel), "a lost cancel");
+        let has_cancel =
+            |it: &Transaction| it.state().core.book().job(*job).is_some_and(|it| it.cancel);
+        if !has_cancel(home) {
+            // The first machine may have delivered it.
+            home.recall(*job)?;
+            assert!(has_cancel(home) && !home.state().core.book().is_open(*job), "a lost cancel");
+        }
     }
     for (job, draft) in jobs {
         let stopped = home.plan(vec![draft.clone()]).err().and_then(|error| error.job());
