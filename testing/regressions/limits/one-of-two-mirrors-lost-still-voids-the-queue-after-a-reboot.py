@@ -1,0 +1,31 @@
+"""A lab has two mirrors. After a power cut one is dead, and the other is intact."""
+
+from reboots import *
+
+TRIGGER = not os.environ.get("CONTROL")
+
+
+def case_the_queue_outlasts_one_of_two_mirrors():
+    with RebootRig(relays=1) as rig:
+        rig.add_worker("w", rig.add_user())
+        mirror = lambda name: rig.spawn(name, "mirror", "--dir", rig.dir / name, *rig.relay_flags(None))
+        mirrors = lambda *flags: rig.cli("worker", "mirrors", "--dir", rig.folders["w"], *flags, ok=False)
+        own = []
+        for name in "m0", "m1":
+            mirror(name)
+            until(lambda: (rig.dir / f"{name}.out").read_text().strip(), "a mirror's address")
+            own.append((rig.dir / f"{name}.out").read_text().split()[0])
+        mirrors("--use", own[0], "--use", own[1])
+        rows = lambda: [row.split()[0] for row in mirrors().stdout.splitlines()[1:]]
+        until(lambda: sorted(rows()) == sorted(own), "the move", 60)
+        rig.cli("submit", "w", "reagent", "tag=long", "seconds=5", "--key", "long")
+        rig.cli("submit", "w", "reagent", "tag=queued", "--key", "queued")
+        rig.off("w"), rig.kill("m1"), rig.off("m0", reboot=TRIGGER)
+        mirror("m0"), rig.start_worker("w")
+        time.sleep(4)
+        mirrors("--declare-dead", own[1]), mirrors("--use", own[0])
+        job = rig.job("wait", "w/queued", "--wait", "30s")
+        need(job["state"] == "succeeded", f"the queued job is {job['state']}, started: {job['started']}")
+
+
+main(globals())
