@@ -199,8 +199,8 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
     }
     if step.file_name().as_encoded_bytes().starts_with(STAGE_PREFIX.as_bytes()) {
         return Err(Error::Inputs(format!(
-            "{:?} is an unfinished download, perhaps of a run on these very inputs; finish it with \
-             `sealrun fetch`, or remove it",
+            "{:?} is an unfinished download, perhaps of a run on these very inputs. `sealrun jobs` \
+             lists that job, and `sealrun fetch` saves it. Repeat this command only for a new run",
             step.path()
         )));
     }

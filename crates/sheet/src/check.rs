@@ -84,6 +84,12 @@ pub fn check(
                     address: worker,
                     task: task_name,
                     key,
+                    files: task
+                        .params
+                        .iter()
+                        .filter(|it| it.kind == "file")
+                        .filter_map(|it| params.get(&it.name).cloned())
+                        .collect(),
                     meaning: meaning(worker, task, &params),
                     cells,
                     params,

@@ -8,7 +8,7 @@ use sealrun_protocol::job_key::{BadKey, is_rounded};
 use super::{Problem, Row, is_comment};
 
 /// What R, pandas, JavaScript and databases write for an empty cell.
-const MISSING: [&str; 8] = ["NA", "N/A", "<NA>", "NaN", "NULL", "None", "\\N", "undefined"];
+const MISSING: [&str; 9] = ["NA", "N/A", "<NA>", "NaN", "NaT", "NULL", "None", "\\N", "undefined"];
 
 #[derive(Args, Default)]
 pub struct Columns {

@@ -220,9 +220,11 @@ impl Record {
 
     /// Some formats, such as QIIME's, put a `#` before the first heading.
     pub fn headings(&self) -> impl Iterator<Item = &str> {
-        self.cells.iter().map(|cell| match cell.strip_prefix('#').map(str::trim_start) {
-            Some(name) if !name.is_empty() && Some(cell.as_str()) == self.first() => name,
-            _ => cell,
+        self.cells.iter().map(|cell| {
+            match cell.strip_prefix('#').map(|it| it.trim_start_matches('#').trim_start()) {
+                Some(name) if !name.is_empty() && Some(cell.as_str()) == self.first() => name,
+                _ => cell,
+            }
         })
     }
 

@@ -67,6 +67,8 @@ pub struct Job {
     pub task: String,
     pub key: Option<String>,
     pub params: Params,
+    /// The values of its `file` parameters.
+    pub files: Vec<String>,
     /// Its worker and parameters, however the one is named and its files' paths are written.
     pub meaning: Hash,
     /// Its worker and cells, which stay the same when the lab edits the task.

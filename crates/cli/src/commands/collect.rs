@@ -124,7 +124,7 @@ pub async fn save(
 /// If that is the whole result, and the reader took all of it, it has been handed over. That collects
 /// only a small one: a repeat of the command would empty the file that a large one was sent to.
 ///
-/// Returns whether a reader took any of it, if there was any.
+/// Returns whether a reader took any of the standard output, or else of the errors, if there was any.
 pub async fn print(
     client: &Client,
     job: &Job,
@@ -132,12 +132,13 @@ pub async fn print(
     stop: &Stop,
 ) -> Result<Option<bool>> {
     let last_progress = LastProgress::default();
-    let (mut output, mut is_cut_short, mut is_read) = (TaskOutput::default(), false, None);
+    let (mut output, mut is_cut_short, mut is_read) = (TaskOutput::default(), false, [None; 2]);
     let mut sink = |stream, bytes: &[u8]| {
         let taken = output.offer(stream, bytes)?;
         last_progress.note(job.worker_address);
         is_cut_short |= taken < Taken::All;
-        is_read = is_read.max((!bytes.is_empty()).then_some(taken > Taken::Nothing));
+        let is_read = &mut is_read[usize::from(stream == Stream::Stderr)];
+        *is_read = (!bytes.is_empty()).then_some(taken > Taken::Nothing).max(*is_read);
         Ok(())
     };
     let printed = match (saved, &job.stdout, &job.stderr) {
@@ -162,7 +163,7 @@ pub async fn print(
     }
     let retry = || format!("`sealrun logs {:.12}` tries again", job.job);
     printed.map_err(|error| undelivered(job, error, "its output is not all printed", retry()))?;
-    Ok(is_read)
+    Ok(is_read[0].or(is_read[1]))
 }
 
 /// Trying again is advised only if it can help.

@@ -96,7 +96,7 @@ pub fn next_step(job: &Job) -> Option<String> {
         JobState::Accepted | JobState::Running => {
             format!("it carries on without you; `sealrun wait {id}` collects it")
         }
-        JobState::Refused if is_withdrawn(job) => {
+        JobState::Refused if is_withdrawn(job) && job.key.is_some() => {
             "you cancelled it, so a repeat does not send it again; to run it after all, add --again".into()
         }
         JobState::Refused if job.reason == Some(Reason::Expired) => {

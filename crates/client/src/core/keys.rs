@@ -83,6 +83,12 @@ impl KeyJobs<'_> {
         !self.own.is_empty() || !self.shared.is_empty()
     }
 
+    /// The refused requests that their user had cancelled, if nothing else is known of the key.
+    pub fn withdrawn(&self) -> impl Iterator<Item = Known<'_>> {
+        let is_unused = !self.was_spent() && !self.has_requests();
+        self.turned_away.iter().copied().take_while(move |it| is_unused && it.1.is_withdrawn())
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }

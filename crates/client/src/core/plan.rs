@@ -191,7 +191,12 @@ impl Core {
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
-                let known = || self.named(name, keyed, again).or_else(|| self.respelt(&request));
+                let withdrawn = || (!again).then(|| self.withdrawn(&request))?;
+                let known = || {
+                    self.named(name, keyed, again)
+                        .or_else(|| self.respelt(&request))
+                        .or_else(withdrawn)
+                };
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
                     let is_followed =
@@ -289,8 +294,16 @@ impl Core {
         };
         let age = |(_, entry): &(JobId, &Entry)| self.book.age_rank(entry);
         let newest = || self.book.tagged(name).filter(serves).max_by_key(age);
-        let withdrawn = || newest().filter(|(_, entry)| entry.is_withdrawn());
+        let withdrawn = || newest().filter(|(_, entry)| !keyed && entry.is_withdrawn());
         jobs.filter(serves).max_by_key(age).or_else(withdrawn).map(|(job, _)| job)
+    }
+
+    /// The cancelled request that stands for this key and work, although it was refused.
+    fn withdrawn(&self, request: &Request) -> Option<JobId> {
+        let is_same =
+            |(own, _): &(Request, _)| self.book.meaning(own) == self.book.meaning(request);
+        let jobs = self.key_jobs(request.worker, request.key.as_ref()?);
+        jobs.withdrawn().find(|(_, it)| it.request.as_ref().is_some_and(is_same)).map(|it| it.0)
     }
 
     /// Whether a request will never be accepted, and has no answer that speaks for its key.

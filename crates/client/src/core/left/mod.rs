@@ -317,11 +317,15 @@ impl Core {
         Some(())
     }
 
-    /// Whether the next request to be left has been left before, so that a deposit may say that the
-    /// worker has turned it away.
+    /// Whether the next request to be left may have reached the worker, so that a deposit may say that
+    /// the worker has turned it away.
     fn next_may_be_refused(&self, worker: Address) -> bool {
         self.peers[&worker].leaving.due.first().is_some_and(|&(step, _, job)| {
-            step != Step::Cancel && self.book.job(job).is_some_and(Entry::is_left_again)
+            step != Step::Cancel
+                && self
+                    .book
+                    .job(job)
+                    .is_some_and(|it| it.is_left_again() || it.made_ms < self.started_ms)
         })
     }
 
