@@ -58,11 +58,11 @@ impl<D: Disk> Worker<D> {
     /// How many of the jobs that have not started would fail under these tasks, and why one would.
     pub fn misfits(&self, tasks: &Tasks) -> Option<(usize, String)> {
         let jobs = self.scheduler.jobs();
-        let waiting = jobs.filter(|(_, it)| {
-            matches!(
-                it.stage(),
-                Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Staging
-            )
+        let waiting = jobs.filter(|(_, it)| match it.stage() {
+            Stage::Queued | Stage::Awaiting | Stage::Suspended | Stage::Staging => true,
+            // A reload takes back the starts that no shim has claimed.
+            Stage::Starting(_) | Stage::Launched => !it.has_begun && it.adopted.is_none(),
+            Stage::Packing(_) | Stage::Exited(_) => false,
         });
         let fitted = waiting.filter(|&(job, it)| it.launch_under(&self.config.tasks, job).is_ok());
         let mut reasons = fitted.filter_map(|(job, it)| it.launch_under(tasks, job).err());

@@ -27,6 +27,7 @@ fn reload(bench: &mut Bench, text: &str) {
 
 fn has_task(bench: &mut Bench, task: &str) -> bool {
     let job = bench.start(OWNER, task);
+    bench.worker.handle_running(job, None);
     bench.runs(job) == 1
 }
 

@@ -118,6 +118,7 @@ fn a_queued_job_fails_unstarted_only_if_it_would_now_be_refused() {
     ] {
         let mut bench = Bench::new();
         let [running, queued] = [(); 2].map(|()| bench.start(OWNER, "single"));
+        bench.worker.handle_running(running, None);
         let config = Config::parse(&SETTINGS.replace(old, new)).unwrap();
         let (count, reason) = bench.worker.misfits(&config.tasks).unwrap();
         assert!(count == 1 && reason.contains(why), "{count}: {reason}");
@@ -196,4 +197,41 @@ fn jobs_keep_their_order_through_compaction_and_a_restart() {
     bench.command(Command::Resume { pause: None, task: None });
     (0..3).for_each(|_| bench.finish(bench.running[0]));
     assert_eq!(bench.spawned, jobs);
+}
+
+#[test]
+fn jobs_that_are_unpacking_obey_a_reload_of_their_tasks_slots() {
+    let mut bench = Bench::new();
+    let jobs = [(); 2].map(|()| stage(&mut bench, OWNER));
+    let settings = SETTINGS.replace("[tasks.echo]", "[tasks.echo]\nslots = 1");
+    bench.worker.handle_config(Config::parse(&settings).unwrap()).unwrap();
+    jobs.into_iter().for_each(|job| unpack(&mut bench, job));
+    assert_eq!(bench.running, [jobs[0]]);
+    bench.finish(jobs[0]);
+    unpack(&mut bench, jobs[1]);
+    assert_eq!(bench.running, [jobs[1]]);
+}
+
+#[test]
+fn a_users_other_jobs_do_not_use_up_her_turn_at_an_instrument() {
+    let mut bench = Bench::new();
+    bench.allow("bob", 1);
+    let first = bench.start(1, "single");
+    let hers = bench.start(OWNER, "single");
+    let [analysis, ..] = [(); 3].map(|()| bench.start(OWNER, "echo"));
+    bench.start(1, "single");
+    bench.pass(HOUR);
+    bench.finish(analysis);
+    bench.finish(first);
+    assert_eq!(bench.runs(hers), 1);
+}
+
+#[test]
+fn a_start_that_a_reload_may_take_back_counts_as_a_misfit() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "single");
+    let config = Config::parse(&SETTINGS.replace("[tasks.single]", "[tasks.renamed]")).unwrap();
+    assert_eq!(bench.worker.misfits(&config.tasks).map(|it| it.0), Some(1));
+    bench.worker.handle_running(job, None);
+    assert_eq!(bench.worker.misfits(&config.tasks), None);
 }
