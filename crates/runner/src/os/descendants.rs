@@ -133,6 +133,8 @@ impl Children {
                 }
             }
         }
+        // A pass misses a process whose parent is ending.
+        found.extend(known.into_iter().filter(|(pid, _)| process::test_kill_process(*pid).is_ok()));
         self.ancestors.replace(found);
     }
 
