@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
 use std::process::Child;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,6 +29,7 @@ const GATHER: Duration = Duration::from_millis(5);
 /// How long a runner that closes waits for shims that have no task.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 const EXIT_POLL: Duration = Duration::from_millis(2);
+const NO_WORD: &str = "a shim died as it started: does `main` call `helper_main`?";
 
 pub struct Supervisor {
     setup: Setup,
@@ -208,7 +210,7 @@ impl Supervisor {
             queue.wires.shims.insert(slot, channel.clone());
             queue.add_shim(slot);
         });
-        let trouble = Some("a shim died as it started: does `main` call `helper_main`?".into());
+        let trouble = Some(NO_WORD.into());
         self.shims.push(ShimHandle {
             slot,
             process,
@@ -246,7 +248,11 @@ impl Supervisor {
 
     fn reap(&mut self, mut shim: ShimHandle) {
         let _ = shim.process.kill();
-        let _ = shim.process.wait();
+        // As by the kernel, for lack of memory. One that is exiting already keeps its own status.
+        let was_killed = shim
+            .process
+            .wait()
+            .is_ok_and(|it| matches!(it.signal(), Some(libc::SIGKILL | libc::SIGTERM)));
         let lost = self.queue.with(|queue| {
             queue.wires.shims.remove(&shim.slot);
             queue.remove_shim(shim.slot)
@@ -267,7 +273,10 @@ impl Supervisor {
             }
         }
         if let Some(trouble) = shim.trouble {
-            self.back_off(trouble, shim.may_pass);
+            match was_killed && trouble == NO_WORD {
+                true => self.back_off("a shim was killed as it started".into(), true),
+                false => self.back_off(trouble, shim.may_pass),
+            }
         }
     }
 
