@@ -254,6 +254,12 @@ impl JobOutput {
         }
     }
 
+    /// After a read, since a write that fails at any time before can leave zeros.
+    fn check_writes(&self) -> Result<(), Error> {
+        let root = self.root()?;
+        sealrun_runner::failed_write(root).at(root)?.map_or(Ok(()), |it| Err(lost(it)).at(root))
+    }
+
     /// Filling the disk, only to fail, would starve the journal each time.
     fn need_room(&self, bytes: u64) -> Result<(), Error> {
         let dir = self.shelf.folder.path();
@@ -286,7 +292,15 @@ impl OutputDisk for JobOutput {
         };
         let Some(source) = self.look(survey)? else { return Ok(None) };
         let len = source.manifest.len();
-        let inline = pack::inline(len, &|bytes: &mut [u8], at| source.read_at(bytes, at))?;
+        let inline = pack::inline(len, &|bytes: &mut [u8], at| match source.read_at(bytes, at) {
+            Err(Error::Io { path, cause }) if Source::is_lasting(&cause) => {
+                Err(lost(cause)).at(path)
+            }
+            read => read,
+        })?;
+        if inline.is_some() {
+            self.check_writes()?;
+        }
         let excerpt = inline.is_none().then(|| excerpt(&source)).transpose()?;
         let (note, is_whole) = (source.note.clone(), source.is_whole);
         let bytes_as_files = bytes_as_output(&source)?;
@@ -298,9 +312,10 @@ impl OutputDisk for JobOutput {
     fn hash(&self) -> Result<Vec<Hash>, Error> {
         let source = self.surveyed();
         let shape = Shape { len: source.manifest.len() };
-        pack::each_chunk(shape, HASHING_THREADS, |chunk| {
+        let hashes = pack::each_chunk(shape, HASHING_THREADS, |chunk| {
             hash_chunk(shape, chunk, |bytes, at| source.read_at(bytes, at))
-        })
+        })?;
+        self.check_writes().map(|()| hashes)
     }
 
     fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Error> {
@@ -440,6 +455,10 @@ impl OutputDisk for JobOutput {
         // One call covers files that cannot be opened, and any number of them.
         sealrun_storage::sync_file_system(parent).at(parent)
     }
+}
+
+fn lost(cause: io::Error) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause)
 }
 
 fn excerpt(source: &Source) -> Result<Box<Excerpt>, Error> {

@@ -1,7 +1,11 @@
 //! Output is deleted only once a committed result holds it.
 
 use crate::bench::*;
-use sealrun_protocol::{BlobId, Hash, job::Blob, limits::CHUNK_BYTES};
+use sealrun_protocol::{
+    BlobId, Hash,
+    job::{Blob, State},
+    limits::CHUNK_BYTES,
+};
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
     blobs::{BlobEvent, Opened, Purpose, Survey},
@@ -16,6 +20,9 @@ const CHUNKS: u32 = 10;
 #[derive(Default)]
 pub struct Folder {
     is_roomy: bool,
+    /// The error of the next hash, and the bytes that go with it.
+    fault: Cell<Option<(io::ErrorKind, u64)>>,
+    gone: Cell<u64>,
     blob: Cell<BlobId>,
     is_pruned: Cell<bool>,
     sealed: Cell<u32>,
@@ -48,7 +55,8 @@ impl OutputDisk for Folder {
     type Error = io::Error;
 
     fn survey(&self, _: u64) -> io::Result<Option<Survey>> {
-        let (len, note) = (u64::from(CHUNKS) * CHUNK_BYTES as u64, Some("a FIFO".into()));
+        let (len, note) =
+            (u64::from(CHUNKS) * CHUNK_BYTES as u64 - self.gone.get(), Some("a FIFO".into()));
         Ok(Some(Survey {
             len,
             bytes_as_files: len,
@@ -60,6 +68,10 @@ impl OutputDisk for Folder {
     }
 
     fn hash(&self) -> io::Result<Vec<Hash>> {
+        if let Some((error, gone)) = self.fault.take() {
+            self.gone.set(gone);
+            return Err(error.into());
+        }
         Ok(vec![Hash::default(); CHUNKS as usize])
     }
 
@@ -156,4 +168,24 @@ fn an_interrupted_jobs_folder_is_not_kept_with_holes_after_a_restart() {
     bench.pass(Duration::from_secs(1));
     folder.serve(&mut bench);
     assert!(folder.is_pruned.get() && bench.outcome(OWNER, job).output.is_some());
+}
+
+#[test]
+fn a_failed_hash_interrupts_a_job_only_if_output_was_lost() {
+    use io::ErrorKind::{InvalidData, NotFound};
+    for (fault, is_lost) in
+        [((NotFound, 0), false), ((NotFound, 9), true), ((InvalidData, 0), true)]
+    {
+        let folder = Folder { is_roomy: true, fault: Some(fault).into(), ..Folder::default() };
+        let mut bench = Bench::new();
+        let job = bench.start(OWNER, "echo");
+        bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
+        folder.serve(&mut bench);
+        bench.pass(Duration::from_secs(2));
+        folder.serve(&mut bench);
+        bench.worker.handle_blob_event(BlobEvent::Kept(Purpose::Result(job)), bench.now).unwrap();
+        bench.pass(Duration::from_secs(1));
+        folder.serve(&mut bench);
+        assert_eq!(bench.outcome(OWNER, job).state == State::Interrupted, is_lost, "{fault:?}");
+    }
 }

@@ -14,7 +14,8 @@ pub trait OutputDisk {
     /// is gone. A file with a hole that [`Self::release`] may have made is left out.
     fn survey(&self, limit: u64) -> Result<Option<Survey>, Self::Error>;
 
-    /// The hash of each chunk of what was surveyed.
+    /// The hash of each chunk of what was surveyed. Here and in a survey, `InvalidData` says that
+    /// some of the output is lost.
     fn hash(&self) -> Result<Vec<Hash>, Self::Error>;
 
     /// Finds which chunks of a blob the disk lacks. `limit` is that of the survey that it came from.

@@ -83,6 +83,11 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
+        if matches!(op, DiskOp::Survey { .. } | DiskOp::Hash)
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            self.withhold_success(job)?;
+        }
         self.note_fault(job, error);
         let packer = self.packer(job);
         packer.failed.push(op);
@@ -93,6 +98,14 @@ impl<D: Disk> Worker<D> {
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
             self.cancel_packing(job)?;
         }
+        self.record_exit(job)
+    }
+
+    /// Some of its output was lost before it could be hashed. That shows only once.
+    pub(super) fn withhold_success(&mut self, job: JobId) -> Result {
+        let outcome = interrupted(self.outcome_so_far(job).clone(), CHANGED);
+        self.set_stage(job, Stage::Packing(Box::new(outcome)));
+        self.packer(job).exit_recorded = false;
         self.record_exit(job)
     }
 

@@ -236,6 +236,15 @@ impl<D: Disk> Worker<D> {
 
     fn surveyed(&mut self, job: JobId, mut survey: Survey) -> Result {
         let (inline, len) = (survey.inline.take(), survey.len);
+        let limit = self.limit(job);
+        if self
+            .packer(job)
+            .found
+            .replace((limit, len))
+            .is_some_and(|it| it.0 == limit && it.1 > len)
+        {
+            self.withhold_success(job)?;
+        }
         if len > LARGE_BYTES && self.can_never_store(len) {
             let limit = (self.room_left().disk / 2).max(MAX_INLINE_BYTES as u64 / 2);
             if limit < self.limit(job) {

@@ -13,6 +13,8 @@ pub struct Packer {
     /// Disk operations to try again.
     pub(super) failed: Vec<DiskOp>,
     pub(super) exit_recorded: bool,
+    /// The limit of the last survey, and the length that it found.
+    pub(super) found: Option<(u64, u64)>,
     /// Its files may have given blocks back, so only its blob can say what they held.
     pub(super) may_have_holes: bool,
     /// An earlier run made its blob, perhaps from the folder of another copy of the worker.
@@ -61,6 +63,7 @@ impl Packer {
             folder: None,
             failed: Vec::new(),
             exit_recorded: false,
+            found: None,
             may_have_holes: false,
             inherited: false,
             is_tentative: false,
