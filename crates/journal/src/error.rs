@@ -6,7 +6,9 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// After any of these, stop the worker. Opening the journal again repairs what can be repaired.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the journal's disk failed: {0}")]
+    #[error(
+        "the journal's disk failed: {0}. If a file stays unreadable, run `sealrun worker recover` with an empty folder"
+    )]
     Disk(#[from] io::Error),
     #[error("journal entry {0} is damaged on disk; restart the worker to get it from the mirrors")]
     Damaged(u64),

@@ -298,6 +298,10 @@ impl<D: Disk> Journal<D> {
         self.log.disk()
     }
 
+    pub fn is_over_quota(&self, bytes: u64) -> bool {
+        self.log.is_over_quota(bytes)
+    }
+
     pub fn capacity(&self) -> std::io::Result<sealrun_storage::Capacity> {
         self.log.capacity()
     }

@@ -77,7 +77,8 @@ impl<D: Disk> Log<D> {
         let sealer = Sealer::new(identity);
         let mut disk = Shrinking::open(disk)?;
         let loaded = Marks::load(&mut disk)?;
-        let Scan { best, synced, tail_bytes, next_number } = Scan::of(&mut disk, &sealer)?;
+        let Scan { best, synced, tail_bytes, next_number, has_bad_block } =
+            Scan::of(&mut disk, &sealer)?;
         let Position { term, seq, .. } = best.last;
         let lost_marks = loaded.is_none();
         let worst = Marks { held: (1, 1), behind: Some(true), ..Marks::default() };
@@ -88,7 +89,7 @@ impl<D: Disk> Log<D> {
             let active = |it: &Manifest| it.active().map(|member| member.address).collect();
             marks.old_members = best.manifest.as_ref().map(|(_, it)| active(it));
         }
-        let repair = match marks.held > (term, seq) || lost_marks {
+        let repair = match marks.held > (term, seq) || lost_marks || has_bad_block {
             true => Some(Repair::Damage { intact_through: seq }),
             false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),
         };
@@ -129,6 +130,7 @@ impl<D: Disk> Log<D> {
         if let Some(last) = log.chain.segments.back().filter(|_| tail_bytes > 0) {
             log.disk.truncate(&file_name(last.number), last.len() as u64)?;
         }
+        log.chain.write_again_after(&mut log.disk, synced.1)?;
         log.reserve.refill(&mut log.disk)?;
         log.disk.sync_now()?;
         if !log.marks.is_current {
@@ -212,6 +214,10 @@ impl<D: Disk> Log<D> {
 
     pub fn disk(&mut self) -> &mut impl Disk {
         &mut self.disk
+    }
+
+    pub fn is_over_quota(&self, bytes: u64) -> bool {
+        self.disk.is_over_quota(bytes)
     }
 
     pub fn capacity(&self) -> std::io::Result<sealrun_storage::Capacity> {

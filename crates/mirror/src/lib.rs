@@ -117,7 +117,9 @@ pub enum Error {
     OtherOwner(PathBuf),
     #[error("the running mirror did not carry out the command; run it again: {0}")]
     Unanswered(io::Error),
-    #[error("the mirror's disk failed: {0}")]
+    #[error(
+        "the mirror's disk failed: {0}. If a file stays unreadable and the other mirrors are sound, move this one's folder away, and it starts as a new, empty one"
+    )]
     Io(#[from] io::Error),
 }
 

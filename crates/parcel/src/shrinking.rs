@@ -206,6 +206,14 @@ impl<D: Disk> Disk for Shrinking<D> {
         self.disk.sync_now()
     }
 
+    fn salvage(&mut self, name: &str) -> io::Result<bool> {
+        self.disk.salvage(name)
+    }
+
+    fn is_over_quota(&self, bytes: u64) -> bool {
+        self.disk.is_over_quota(bytes)
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }

@@ -23,7 +23,7 @@ use crate::{
 use minicbor::{Decode, Encode};
 use sealrun_link::frame;
 use sealrun_protocol::{Now, PublicKeys, codec::VERSION, route::Space};
-use sealrun_storage::{capacity, create_private_dir, lock_dir, replace_file};
+use sealrun_storage::{DirLock, capacity, create_private_dir, replace_file};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -50,8 +50,8 @@ impl Store {
         dir.join("rules").is_dir().then(|| Self(dir.into())).ok_or(Error::NoFolder(dir.into()))
     }
 
-    pub fn lock(&self) -> Result<File, Error> {
-        lock_dir(&self.0).map_err(at(&self.0))?.ok_or_else(|| Error::Locked(self.0.clone()))
+    pub fn lock(&self) -> Result<DirLock, Error> {
+        DirLock::take(&self.0).map_err(at(&self.0))?.ok_or_else(|| Error::Locked(self.0.clone()))
     }
 
     pub fn mirror_dir(&self) -> PathBuf {

@@ -34,8 +34,11 @@ struct State {
     sync_failed: bool,
     operations_left: Option<u64>,
     capacity: Option<u64>,
+    quota: Option<u64>,
     /// The sectors of each visible file that take no room.
     holes: BTreeMap<String, BTreeSet<usize>>,
+    /// The sector of a file that cannot be read.
+    bad_sectors: BTreeMap<String, Range<usize>>,
     tree: folder::Tree,
 }
 
@@ -73,13 +76,25 @@ impl FakeDisk {
     }
 
     /// The process dies and the machine lives, so its writes survive, unless a sync has failed.
+    /// Linux then drops them, and with an odd seed it still shows them until the next power loss.
     ///
     /// Like [`FakeDisk::power_loss`], this readies the disk to be opened again.
     pub fn kill(&self, seed: u64) {
-        if self.state().sync_failed {
+        if self.state().sync_failed && seed.is_multiple_of(2) {
             return self.power_loss(seed);
         }
-        let mut state = self.state();
+        let state = &mut *self.state();
+        while state.sync_failed
+            && let Some((_, name, change)) = state.unsynced.pop_front()
+        {
+            match change {
+                Change::Write(offset, bytes) => {
+                    let file = state.durable.entry(name).or_default();
+                    file.resize(file.len().max(offset + bytes.len()), 0);
+                }
+                change => change.apply(&name, &mut state.durable),
+            }
+        }
         state.persist(SyncTicket::MAX);
         state.reopen();
     }
@@ -133,6 +148,11 @@ impl FakeDisk {
         self.state().capacity = bytes;
     }
 
+    /// A limit that only [`Disk::is_over_quota`] shows.
+    pub fn set_quota(&self, bytes: Option<u64>) {
+        self.state().quota = bytes;
+    }
+
     /// Calls off the faults that have been arranged. A sync that has failed stays failed.
     pub fn mend(&self) {
         let mut state = self.state();
@@ -159,6 +179,11 @@ impl FakeDisk {
         let bit = 1 << dice.below(8);
         self.edit(&name, |bytes| bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= bit));
         Some((name, offset as u64))
+    }
+
+    /// Fails every read of the sector at this offset, until the file is salvaged.
+    pub fn spoil_sector(&self, name: &str, offset: usize) {
+        self.state().bad_sectors.insert(name.into(), offset..offset + SECTOR_BYTES);
     }
 
     /// Damages a file in any way. `change` is given its visible bytes, then its durable ones.
@@ -200,9 +225,21 @@ impl Disk for FakeDisk {
 
     fn read_at(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.state();
-        let rest = state.file(name)?.get(offset as usize..).unwrap_or_default();
+        let (start, end) = (offset as usize, offset as usize + buffer.len());
+        if state.bad_sectors.get(name).is_some_and(|bad| bad.start < end && start < bad.end) {
+            return Err(io::Error::other("a bad sector"));
+        }
+        let rest = state.file(name)?.get(start..).unwrap_or_default();
         buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn salvage(&mut self, name: &str) -> io::Result<bool> {
+        let Some(bad) = self.state().bad_sectors.remove(name) else { return Ok(false) };
+        self.edit(name, |bytes| {
+            bytes.iter_mut().take(bad.end).skip(bad.start).for_each(|it| *it = 0)
+        });
+        Ok(true)
     }
 
     fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -275,6 +312,11 @@ impl Disk for FakeDisk {
     fn capacity(&self) -> io::Result<crate::Capacity> {
         let state = self.state();
         Ok(crate::Capacity { size: state.free() + state.used(), free: state.free() })
+    }
+
+    fn is_over_quota(&self, bytes: u64) -> bool {
+        let state = self.state();
+        state.quota.is_some_and(|quota| state.used() + bytes > quota)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

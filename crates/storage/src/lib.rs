@@ -11,12 +11,14 @@ pub mod fake;
 mod files;
 pub mod folder;
 pub mod frames;
+mod lock;
 mod memo;
 pub mod os;
 mod per_process;
 mod queue_depth;
 mod real;
 mod reserve;
+mod salvage;
 mod syncs;
 mod threads;
 
@@ -24,6 +26,7 @@ pub use files::{
     create_private_dir, fitted, is_failed_sync, is_full, is_unfinished, lock_dir, replace_file,
     sync_name,
 };
+pub use lock::DirLock;
 pub use memo::Memo;
 #[cfg(unix)]
 pub use os::sync_file_system;
@@ -56,6 +59,11 @@ pub trait Disk {
     /// Fills the whole buffer, or fails.
     fn read_at(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// For a file that cannot be read. If some blocks keep failing while others do not, it makes
+    /// zeros of those and returns true. The originals of this file and of the others of its kind
+    /// are kept beside the folder, in case no other copy turns up.
+    fn salvage(&mut self, name: &str) -> io::Result<bool>;
+
     /// Creates the file if need be. After an error, any part of the bytes may have been written.
     fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
@@ -85,6 +93,12 @@ pub trait Disk {
 
     /// Measured afresh.
     fn capacity(&self) -> io::Result<Capacity>;
+
+    /// Whether a quota that [`Self::capacity`] cannot see refuses this many more bytes. To find
+    /// out, it may take all that is left for a moment.
+    fn is_over_quota(&self, _bytes: u64) -> bool {
+        false
+    }
 
     /// A hint that these synced bytes will not be read soon, so that their memory can be reused.
     fn evict(&mut self, _name: &str, _bytes: Range<u64>) {}

@@ -114,7 +114,17 @@ impl Disk for RealDisk {
     }
 
     fn read_at(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file(name, false)?.read_exact_at(buffer, offset)
+        self.file(name, false)?.read_exact_at(buffer, offset).map_err(|error| {
+            let path = self.dir.join(name);
+            io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+        })
+    }
+
+    fn salvage(&mut self, name: &str) -> io::Result<bool> {
+        self.open.remove(name);
+        let mut names = self.list()?;
+        names.retain(|it| Path::new(it).extension() == Path::new(name).extension());
+        crate::salvage::salvage(&self.dir, name, &names)
     }
 
     fn write_at(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -159,6 +169,11 @@ impl Disk for RealDisk {
 
     fn capacity(&self) -> io::Result<crate::Capacity> {
         crate::capacity(&self.dir)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn is_over_quota(&self, bytes: u64) -> bool {
+        os::quota::refuses(&self.dir, bytes)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -4,9 +4,10 @@ use crate::{Applied, Config, config::SEPARATOR};
 use anyhow::{Context, Result, ensure};
 use sealrun_link::{LinkConfig, Reload};
 use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec};
-use sealrun_storage::{RealDisk, create_private_dir, lock_dir, replace_file};
+use sealrun_storage::{DirLock, RealDisk, create_private_dir, replace_file};
 use std::{
     fs::{self, File},
+    io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -79,16 +80,23 @@ pub fn check(dir: &Path) -> Result<Config> {
 
 /// Leaves out the included files.
 pub fn check_alone(dir: &Path) -> Result<Config> {
-    let text = read(dir, SETTINGS, fs::read_to_string)?;
-    ensure!(!text.contains(SEPARATOR), "{} has a zero byte in it", dir.join(SETTINGS).display());
+    let text = read(dir, SETTINGS, |path| read_durably(&path))?;
+    ensure!(
+        !text.is_empty() && !text.contains(SEPARATOR),
+        "{} is empty or has a zero byte in it, as after a power cut during an edit. \
+         {APPLIED_SETTINGS} has the text that was last applied",
+        dir.join(SETTINGS).display()
+    );
     parse(dir, &text)
 }
 
 /// Links that find a new token in `worker.toml` by themselves.
 pub fn link(dir: &Path, config: &Config) -> LinkConfig {
-    let dir = dir.to_owned();
+    let path = dir.join(SETTINGS);
     LinkConfig {
-        reload: Reload::new(move || Some(check_alone(&dir).ok()?.link())),
+        reload: Reload::new(move || {
+            Some(Config::parse(&fs::read_to_string(&path).ok()?).ok()?.link())
+        }),
         ..config.link()
     }
 }
@@ -105,16 +113,16 @@ pub fn release(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn create(dir: &Path) -> Result<File> {
+pub fn create(dir: &Path) -> Result<DirLock> {
     create_private_dir(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     lock(dir)
 }
 
 /// Waits a little, since a shim that a killed worker was spawning shares its lock until the exec.
-pub fn lock(dir: &Path) -> Result<File> {
+pub fn lock(dir: &Path) -> Result<DirLock> {
     for _ in 0..200 {
         if let Some(lock) =
-            lock_dir(dir).with_context(|| format!("cannot open {}", dir.display()))?
+            DirLock::take(dir).with_context(|| format!("cannot open {}", dir.display()))?
         {
             return Ok(lock);
         }
@@ -141,7 +149,7 @@ pub fn first_owner(dir: &Path) -> Result<(Address, Option<PublicKeys>)> {
     codec::decode(&read(dir, OWNER, fs::read)?).with_context(|| damaged(dir, OWNER))
 }
 
-fn read<T>(dir: &Path, name: &str, how: fn(PathBuf) -> std::io::Result<T>) -> Result<T> {
+fn read<T>(dir: &Path, name: &str, how: fn(PathBuf) -> io::Result<T>) -> Result<T> {
     how(dir.join(name)).with_context(|| {
         let path = dir.join(name);
         format!(
@@ -155,10 +163,31 @@ fn parse(dir: &Path, text: &str) -> Result<Config> {
     Config::parse(text).with_context(|| format!("in {}", dir.join(SETTINGS).display()))
 }
 
+/// Editors seldom sync. After a power cut, a file's former text would pass for a new edit.
+fn read_durably(path: &Path) -> io::Result<String> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    let file = File::open(path)?;
+    let text = io::read_to_string(&file)?;
+    let names = [std::path::absolute(path)?, path.canonicalize()?];
+    let folders = names.iter().filter_map(|name| name.parent()).map(File::open);
+    for opened in [Ok(file)].into_iter().chain(folders) {
+        // Not every disk or folder lets a reader sync it.
+        if let Err(error) = opened.and_then(|it| it.sync_all())
+            && ![InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported]
+                .contains(&error.kind())
+        {
+            return Err(io::Error::other(format!(
+                "it cannot be synced, so save it again: {error}"
+            )));
+        }
+    }
+    Ok(text)
+}
+
 /// Whoever can change the file approves tasks.
 fn read_included(path: &Path) -> Result<String> {
     let read = || {
-        let (metadata, text) = (fs::metadata(path)?, fs::read_to_string(path)?);
+        let (metadata, text) = (fs::metadata(path)?, read_durably(path)?);
         ensure!(metadata.mode() & 0o002 == 0, "every account may change it; run `chmod o-w` on it");
         for folder in folders_passed(&std::path::absolute(path)?, MAX_LINKS)? {
             // In a sticky folder, such as /tmp, only a file's owner may replace it.

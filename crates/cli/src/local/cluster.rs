@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_client::{Client, Home};
 use sealrun_link::{Lane, Link, LinkCommand, LinkConfig, LinkEvent};
 use sealrun_protocol::Rng;
-use sealrun_storage::{create_private_dir, lock_dir, replace_file};
+use sealrun_storage::{DirLock, create_private_dir, replace_file};
 use sealrun_worker::InitOptions;
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ pub struct Cluster {
     pub relays: Vec<Daemon>,
     pub workers: Vec<Daemon>,
     layout: Layout,
-    _lock: File,
+    _lock: DirLock,
 }
 
 /// Saved as `cluster.json`.
@@ -53,7 +53,7 @@ impl Cluster {
         let dir = std::path::absolute(dir)?;
         let logs = dir.join("logs");
         create_private_dir(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
-        let lock = lock_dir(&dir)?.context("a cluster is already running in this folder")?;
+        let lock = DirLock::take(&dir)?.context("a cluster is already running in this folder")?;
         let mut layout = Layout::load(&dir, shape.relays)?;
         layout.workers = shape.workers.unwrap_or(layout.workers);
         let mut cluster = Self { dir, relays: vec![], workers: vec![], layout, _lock: lock };

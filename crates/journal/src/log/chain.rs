@@ -204,6 +204,26 @@ impl Chain {
         self.sweep(disk, touched)
     }
 
+    /// After a failed sync, Linux may go on showing bytes that it will never write.
+    pub fn write_again_after(&self, disk: &mut impl Disk, seq: u64) -> Result<()> {
+        for segment in &self.segments {
+            let proven =
+                segment.ends.iter().take((seq + 1).saturating_sub(segment.first_seq) as usize);
+            let start = proven.copied().next_back().unwrap_or(segment.start);
+            let mut bytes = vec![0; segment.len() - start as usize];
+            if !bytes.is_empty() {
+                segment.read(disk, start as usize, &mut bytes)?;
+                // A copy-on-write disk that is full must not keep the worker from starting.
+                sealrun_storage::fitted(disk.write_at(
+                    &file_name(segment.number),
+                    start.into(),
+                    &bytes,
+                ))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Frees all that this chain does not need, in every segment file.
     pub fn remove_others(&self, disk: &mut Shrinking<impl Disk>) -> Result<()> {
         let files = segment_files(disk)?.into_iter().map(|(number, _)| number);

@@ -18,6 +18,7 @@ pub(super) struct Scan {
     /// Bytes that are not part of `best`, in its last segment or after it.
     pub tail_bytes: u64,
     pub next_number: u64,
+    pub has_bad_block: bool,
 }
 
 /// The chain being read, and its last manifest, still sealed.
@@ -37,7 +38,10 @@ impl Scan {
                 continue;
             }
             let bytes = room_in(&mut buffer, disk.len(&name)? as usize);
-            disk.read_at(&name, 0, bytes)?;
+            if disk.read_at(&name, 0, bytes).is_err() {
+                scan.has_bad_block |= disk.salvage(&name)?;
+                disk.read_at(&name, 0, bytes)?;
+            }
             // A trimmed file begins with holes and results. And a frame that follows a bad one may
             // show that the bad one had been synced.
             for (place, frame) in frames::salvage(bytes, Frame::parse) {

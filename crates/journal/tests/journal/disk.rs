@@ -81,6 +81,29 @@ fn damage_to_the_last_entry_looks_torn_and_is_mended_all_the_same() {
 }
 
 #[test]
+fn an_unreadable_sector_is_damage() {
+    let (mut world, payloads) = with_entries(10, 1000);
+    let repair = restart_after(&mut world, |disk| disk.spoil_sector(FIRST_SEGMENT, 8192));
+    assert!(matches!(repair, Some(Repair::Damage { intact_through: 1..10 })), "{repair:?}");
+    assert_eq!(world.payloads(0), payloads);
+}
+
+#[test]
+fn an_entry_that_a_failed_sync_left_only_in_memory_is_written_again() {
+    let (mut world, _) = with_entries(3, 100);
+    world.copies[0].disk.fail_next_sync();
+    world.write(0, &[7; 100]);
+    let mut disk = world.copies[0].disk.clone();
+    assert!(disk.sync_now().is_err());
+    disk.kill(1);
+    let (settings, identity) = (Settings::default(), world.identity.clone());
+    Journal::open(disk.clone(), identity, settings, Rng::seeded(1), Now::default()).unwrap();
+    let shown = disk.read(FIRST_SEGMENT).unwrap();
+    disk.power_loss(0);
+    assert!(disk.read(FIRST_SEGMENT).unwrap() == shown);
+}
+
+#[test]
 fn a_missing_segment_is_damage() {
     for missing in [FIRST_SEGMENT, "000000000001.log"] {
         let (mut world, payloads) = with_entries(40, 3000);

@@ -366,6 +366,13 @@ impl<D: Disk> Log<D> {
             }
             if ended {
                 self.close_segment();
+                if mark.segment <= segment {
+                    self.disk.write_at(
+                        &name(segment + 1),
+                        0,
+                        &header(segment + 1)[..MARK_OFFSET],
+                    )?;
+                }
                 self.written.offset = HEADER_BYTES as u32;
             }
         }

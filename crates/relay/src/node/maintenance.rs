@@ -6,10 +6,10 @@ use super::{Shared, lock};
 use crate::{Error, policy::Policy, router::TICK, store::Store};
 use sealrun_mirror::Standing;
 use sealrun_protocol::PublicKeys;
+use sealrun_storage::DirLock;
 use sealrun_storage::on_thread;
 use std::{
     collections::BTreeMap,
-    fs::File,
     io,
     sync::{Arc, mpsc},
     thread,
@@ -41,7 +41,7 @@ struct Persister {
 
 impl Maintenance {
     /// `folder` is the lock, which is held until the last write.
-    pub fn start(shared: Arc<Shared>, store: Store, folder: File) -> io::Result<Self> {
+    pub fn start(shared: Arc<Shared>, store: Store, folder: DirLock) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let persister = Persister {
             accounts_version: 0,

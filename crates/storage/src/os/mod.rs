@@ -1,5 +1,8 @@
 //! What Linux, macOS and Windows each do their own way. Both halves export the same names.
 
+#[cfg(target_os = "linux")]
+pub(crate) mod quota;
+
 cfg_select! {
     windows => {
         mod acl;

@@ -122,16 +122,23 @@ pub fn unlock(file: &File) -> io::Result<()> {
 
 /// The room that this account may still use on a folder's file system.
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
-    let stats = rustix::fs::statvfs(dir)?;
-    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    measure(dir, 0).map(|it| it.free)
 }
 
+/// Blocks are of no use to a new job without inodes.
 pub fn capacity(dir: &Path) -> io::Result<Capacity> {
+    measure(dir, MIN_FREE_INODES)
+}
+
+fn measure(dir: &Path, min_inodes: u64) -> io::Result<Capacity> {
     let stats = rustix::fs::statvfs(dir)?;
     let [size, free] = [stats.f_blocks, stats.f_bavail].map(|it| it.saturating_mul(stats.f_frsize));
-    // Blocks are of no use to a new job without inodes. Some file systems count none.
-    let lacks_inodes = stats.f_files > 0 && stats.f_favail < MIN_FREE_INODES;
-    Ok(Capacity { size, free: if lacks_inodes { 0 } else { free } })
+    // Some file systems count none.
+    let lacks_inodes = stats.f_files > 0 && stats.f_favail < min_inodes;
+    let disk = Capacity { size, free: if lacks_inodes { 0 } else { free } };
+    #[cfg(target_os = "linux")]
+    let disk = super::quota::narrow(dir, disk, min_inodes);
+    Ok(disk)
 }
 
 /// `None` if the file system counts none, or cannot be asked.

@@ -109,6 +109,15 @@ impl<D: Disk> Worker<D> {
                 promise = least;
             }
             room.take(promise.room + inputs).map_err(|why| self.with_returning(why))?;
+            if consumes
+                || self
+                    .config
+                    .tasks
+                    .get(self.scheduler[&job].task())
+                    .is_some_and(|it| it.reserve().is_some())
+            {
+                self.check_quota(promise.room + inputs, lent)?;
+            }
             *left = Some(room).filter(|_| lent == Room::default());
         }
         self.scheduler.job_mut(job).promise = promise;

@@ -28,7 +28,7 @@ pub(super) async fn keep(dir: PathBuf) {
 
 fn adjust(dir: &Path) -> io::Result<()> {
     let stats = rustix::fs::statvfs(dir)?;
-    let bytes = stats.f_bavail.saturating_mul(stats.f_frsize) / FILE_BYTES as u64;
+    let bytes = sealrun_storage::free_bytes(dir)? / FILE_BYTES as u64;
     let files_that_fit = if stats.f_files == 0 { bytes } else { bytes.min(stats.f_favail) };
     let folder = dir.join(FOLDER);
     let paths = (0..FILES).map(|number| folder.join(number.to_string()));

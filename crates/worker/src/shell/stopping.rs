@@ -7,7 +7,7 @@ use super::{
 use crate::{Command, machine::STOP_PATIENCE, setup};
 use anyhow::{Context, Result, bail, ensure};
 use sealrun_protocol::Now;
-use sealrun_storage::on_thread;
+use sealrun_storage::{DirLock, on_thread};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{fs::File, path::Path, time::Duration};
@@ -19,6 +19,8 @@ const SHORT_JOBS_WAIT: Duration = Duration::from_secs(1);
 const LAST_COMMIT_WAIT: Duration = Duration::from_secs(5);
 pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// One look could fall on the very moment at which a worker here exits.
+const LOOKS_ELSEWHERE: u32 = 20;
 const LAST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 
 /// What [`stop`] does with running tasks.
@@ -86,12 +88,21 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
 }
 
 /// Returns the folder's lock, and the last word of a worker that gave one.
-async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)> {
+async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWord>)> {
     setup::address(dir)?;
-    let folder = File::open(dir)?;
     // One that is only just starting or stopping may not answer, so it is asked until it has.
-    let mut answer = None;
-    while folder.try_lock().is_err_and(|error| matches!(error, std::fs::TryLockError::WouldBlock)) {
+    let (mut answer, mut looks_elsewhere) = (None, 0);
+    loop {
+        if let Some(lock) = DirLock::take(dir)? {
+            return Ok((lock, serde_json::from_value(answer.unwrap_or_default())?));
+        }
+        // The lock of the folder itself does not reach another machine.
+        looks_elsewhere += u32::from(File::open(dir)?.try_lock().is_ok());
+        ensure!(
+            looks_elsewhere < LOOKS_ELSEWHERE,
+            "the worker in {} runs on another machine; stop it there",
+            dir.display()
+        );
         if answer.is_none() {
             answer = match admin(dir, Command::Stop { wait }).await {
                 Err(error) if error.is::<Refused>() => return Err(error.context(OTHER_RELEASE)),
@@ -100,7 +111,6 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(File, Option<LastWord>)
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
-    Ok((folder, serde_json::from_value(answer.unwrap_or_default())?))
 }
 
 /// Returns whether somebody can rebuild the worker from its mirrors.

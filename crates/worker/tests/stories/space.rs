@@ -351,3 +351,16 @@ fn a_job_whose_inputs_hold_the_mirrors_room_runs_while_a_result_waits() {
     tell(&mut bench, BlobEvent::Unpacked { job, result: Ok(()) });
     assert_eq!(bench.runs(job), 1);
 }
+
+#[test]
+fn a_reagent_waits_for_a_quota_that_only_a_try_shows() {
+    let mut bench = with_disk(1000, "");
+    bench.disk.set_quota(Some(100 * MB));
+    let request = bench.keyed("sequence", "FC1");
+    let job = bench.submit(OWNER, &request);
+    bench.pass(Duration::from_secs(10));
+    assert!(bench.runs(job) == 0 && bench.worker.status().waiting_for.unwrap().contains("quota"));
+    bench.disk.set_quota(None);
+    bench.pass(Duration::from_secs(10));
+    assert_eq!(bench.runs(job), 1);
+}

@@ -94,6 +94,10 @@ pub enum Obstacle {
     RoomToUnpack(Shortfall),
     #[error("room on the worker's disk: it needs {0}, more than all of it")]
     DiskTooSmall(ByteSize),
+    #[error(
+        "room on the worker's disk: it needs {0} with what is promised, and a quota allows less"
+    )]
+    Quota(ByteSize),
     #[error("room on the worker's disk")]
     DiskFull,
     #[error("room on the worker's disk, which is full, for its output")]
@@ -133,9 +137,11 @@ impl Obstacle {
     pub fn lacks_room_on(&self, storage: Storage) -> bool {
         match self {
             Self::Room(shortfall) | Self::RoomToUnpack(shortfall) => storage == shortfall.on,
-            Self::DiskTooSmall(_) | Self::DiskFull | Self::DiskForOutput | Self::DiskForResult => {
-                storage == Storage::Disk
-            }
+            Self::DiskTooSmall(_)
+            | Self::Quota(_)
+            | Self::DiskFull
+            | Self::DiskForOutput
+            | Self::DiskForResult => storage == Storage::Disk,
             Self::MirrorsForResult | Self::MirrorsForEarlierResult | Self::MirrorsForInputs => {
                 storage == Storage::Mirrors
             }

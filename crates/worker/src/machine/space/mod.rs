@@ -4,6 +4,7 @@
 //! to start, and uploads get what is left.
 
 mod estimate;
+mod quota;
 mod room;
 mod uploads;
 mod written;
@@ -34,6 +35,7 @@ pub struct Space {
     /// Their sum.
     promised: Promise,
     written: Written,
+    refusal: Option<quota::Refusal>,
     /// Retained results and inputs that are still to come back to the disk. They are owed it too.
     pub returning: u64,
     /// What the inputs of some jobs have turned out to take as files.
