@@ -283,10 +283,24 @@ impl Client {
                     self.refuse_removed(worker).map_err(Error::at_index(index))?;
                 }
                 self.learn_keys(worker, &keys).await;
+                self.learn_withdrawn(worker, &keys).await.map_err(Error::at_index(index))?;
                 Ok((name.to_string(), worker))
             });
         }
         join_all(prepared).await.into_iter().collect()
+    }
+
+    /// A cancelled request's refusal must not answer for a key that another machine has spent since.
+    async fn learn_withdrawn(&self, worker: Address, keys: &[&str]) -> Result<()> {
+        let mut keys = Vec::from_iter(keys.iter().map(ToString::to_string));
+        let withdrawn = self.look(move |transaction| {
+            keys.iter().try_for_each(|key| transaction.recall_key(worker, key))?;
+            let core = &transaction.state().core;
+            keys.retain(|key| core.key_jobs(worker, key).withdrawn().next().is_some());
+            Ok(keys)
+        });
+        join_all(withdrawn.await?.iter().map(|key| self.find_key(worker, key))).await;
+        Ok(())
     }
 
     async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {

@@ -77,6 +77,7 @@ pub async fn run(client: &Client, mut args: Batch) -> Result<ExitCode> {
     let start = args.limit.start_later(client);
     let Checked { jobs, repeats, has_files, .. } = checked_sheet(client, &args).await?;
     args.has_keyless_rows = jobs.iter().any(|job| job.key.is_none());
+    args.check_folders(&jobs)?;
     // Rows with large inputs are sent later, so all that can stop one must be found now. So must all
     // that can stop a run once it is recorded, since a corrected sheet would not continue it.
     let mut found = vec![Rehearsal::default(); jobs.len()];
@@ -281,6 +282,23 @@ impl Batch {
             again: self.again && !self.has_keyless_rows || job.key.is_none(),
             ..Spec::default()
         }
+    }
+
+    /// A row's own folder may be an input, although `--out` lies in none.
+    fn check_folders(&self, jobs: &[Job]) -> Result<()> {
+        let folder = |job: &Job| self.out.as_ref()?.join(job.key.as_ref()?).canonicalize().ok();
+        let folders = HashSet::<_>::from_iter(jobs.iter().filter_map(folder));
+        let problem = |job: &Job| {
+            let is_folder = |it: &&String| {
+                self.dir().join(it).canonicalize().is_ok_and(|it| folders.contains(&it))
+            };
+            let input = job.files.iter().find(is_folder)?;
+            let why =
+                format!("a result would be saved inside the input {input:?}; choose another --out");
+            Some(Problem::in_row(job.row, why))
+        };
+        let problems = Vec::from_iter(jobs.iter().filter_map(problem));
+        if problems.is_empty() { Ok(()) } else { Err(self.reject(&problems)) }
     }
 
     /// Names the row, if the error is about one of the jobs.
