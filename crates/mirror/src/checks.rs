@@ -8,7 +8,7 @@ use crate::policy::{follow_chain, follow_policy};
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng,
     handover::Chain,
-    policy::{Claim, Message, Policy, Question, Seat, Word},
+    policy::{Claim, FleetReader, Message, Policy, Question, Seat, Word},
     quorum,
     route::{Datagram, LinkCommand, LinkEvent, MirrorInfo, Route},
     timers::CHECK_PATIENCE,
@@ -40,6 +40,8 @@ pub struct Checked {
     pub undeleted_since: Option<u64>,
     /// The worker has begun no epoch without that policy's members.
     pub settles_absence: bool,
+    /// The latest [`Word::revocation`].
+    pub revocation: Option<u64>,
 }
 
 /// What this mirror's operator and the relay's host have given up for good.
@@ -60,6 +62,7 @@ struct Check<R> {
     has_asked_for_list: bool,
     /// A majority will not do unless it also [settles the absence](Self::settles_absence).
     is_after_absence: bool,
+    is_backup: bool,
     began_at: Duration,
     retry_at: Duration,
 }
@@ -84,9 +87,19 @@ impl<R> Checks<R> {
         policy: &Policy,
         claim: Option<Claim>,
         blob: Option<BlobId>,
+        reader: Option<FleetReader>,
     ) -> Question {
         let nonce = [self.rng.u64(), self.rng.u64()];
-        Question { mirror, nonce, worker, version: policy.version, claim, blob, set: policy.set }
+        Question {
+            mirror,
+            nonce,
+            worker,
+            version: policy.version,
+            claim,
+            blob,
+            set: policy.set,
+            reader,
+        }
     }
 
     /// `own` is this mirror's word on its own [question](Self::question).
@@ -96,6 +109,7 @@ impl<R> Checks<R> {
         policy: Policy,
         own: Word,
         is_after_absence: bool,
+        is_backup: bool,
         now: Duration,
     ) {
         if self.open.len() >= MAX_CHECKS {
@@ -111,6 +125,7 @@ impl<R> Checks<R> {
             listed: None,
             has_asked_for_list: false,
             is_after_absence,
+            is_backup,
             began_at: now,
             retry_at: now + FIRST_RETRY,
         };
@@ -127,7 +142,10 @@ impl<R> Checks<R> {
         let Message::Word(word, from, signature) = message else { return };
         let nonce = word.question.nonce;
         let is_asked = |check: &Check<R>| {
-            check.question == word.question && check.asked.contains(&from.address())
+            // A mirror of an earlier release does not repeat the reader.
+            Question { reader: word.question.reader.or(check.question.reader), ..word.question }
+                == check.question
+                && check.asked.contains(&from.address())
         };
         if !self.open.get(&nonce).is_some_and(is_asked) || !word.is_signed(from, signature) {
             return;
@@ -198,11 +216,12 @@ impl<R> Checks<R> {
             let checked = Checked {
                 undeleted_since: check.undeleted_since(),
                 settles_absence: check.settles_absence(&self.losses),
+                revocation: check.words.values().filter_map(|word| word.revocation).max(),
                 policy: check.policy,
             };
             return self.verdicts.push_back((check.read, is_current.then_some(checked)));
         }
-        let is_wide = check.is_wide(&self.losses);
+        let is_wide = check.is_wide(&self.losses) || check.needs_bulletins();
         if is_wide && !std::mem::replace(&mut check.has_asked_for_list, true) {
             self.list_mirrors();
         }
@@ -238,6 +257,9 @@ impl<R> Check<R> {
         };
         let is_settled = !self.is_after_absence || self.settles_absence(losses);
         if is_settled && self.policy.members.iter().all(has_vouched) {
+            if self.needs_bulletins() && !self.has_heard_most_nodes() {
+                return None;
+            }
             return if self.is_wide(losses) { self.verdict_of_relay() } else { Some(true) };
         }
         // They know of a policy that they do not show, so this mirror is no longer a member.
@@ -264,12 +286,23 @@ impl<R> Check<R> {
         self.question.claim.is_some() || self.policy.members.iter().any(lacks_majority)
     }
 
+    /// A lab's own mirrors hold no bulletins, and a worker's key must not go out on any that lag.
+    fn needs_bulletins(&self) -> bool {
+        let is_labs = self.policy.seats().any(|Seat(_, node)| node.is_none());
+        self.question.reader.is_some() && (is_labs || self.is_backup)
+    }
+
+    fn has_heard_most_nodes(&self) -> bool {
+        let heard = self.listed().filter_map(|listed| self.words.get(&listed.mirror?)).count();
+        self.listed.as_ref().is_some_and(|all| heard >= quorum::size(all.len()))
+    }
+
     /// Needs every listed mirror that is up, and a majority of them all.
     fn verdict_of_relay(&self) -> Option<bool> {
         let all = self.listed.as_deref()?;
         let word = |listed: &Listed| self.words.get(&listed.mirror?);
         let words = Vec::from_iter(all.iter().filter_map(word));
-        let is_enough = words.len() >= quorum::size(all.len())
+        let is_enough = self.has_heard_most_nodes()
             && all.iter().all(|listed| !listed.up || word(listed).is_some());
         // A log that is older than policies has no members, and its versions say nothing.
         let is_newer =

@@ -16,7 +16,7 @@ pub use pages::{Page, PageRef};
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, KeyProof, Label, Signature, codec,
     compat::{self, Verbatim},
-    fleet::GrantTag,
+    fleet::{Aliases, GrantTag},
     handover::SetId,
     mailbox::{ByteTag, Deposit, Slip},
 };
@@ -180,6 +180,18 @@ pub struct Question {
     /// The newest that the asker knows. It is sent the chain to any later one.
     #[n(6)]
     pub set: Option<SetId>,
+    /// Who is to be served, if the worker is in a fleet.
+    #[n(7)]
+    pub reader: Option<FleetReader>,
+}
+
+/// Somebody whom a fleet may have revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct FleetReader {
+    #[n(0)]
+    pub fleet: Address,
+    #[n(1)]
+    pub aliases: Aliases,
 }
 
 /// Why somebody should get a backup, where a policy alone cannot say.
@@ -224,6 +236,9 @@ pub struct Word {
     /// It has been running and on the relay ever since it last knew itself to be a member.
     #[n(5)]
     pub has_stayed: Option<bool>,
+    /// The version of the roster that last revoked the reader, by its bulletins.
+    #[n(8)]
+    pub revocation: Option<u64>,
 }
 
 impl Policy {
@@ -272,6 +287,14 @@ impl Rules {
         Ok(rules.unwrap_or(Self { are_unknown: true, ..Self::default() }))
     }
 
+    /// Releases up to 0.4.0 may name it only in its administrators' backups.
+    pub fn fleet(&self) -> Option<Address> {
+        self.ends
+            .as_ref()
+            .map(|it| it.fleet)
+            .or_else(|| self.backups.iter().find_map(|it| it.fleet))
+    }
+
     pub fn backup_of(&self, holder: Address) -> Option<&Backup> {
         self.backups.iter().find(|backup| backup.holder == holder)
     }
@@ -306,6 +329,11 @@ impl FromIterator<(Address, GrantId)> for Regrants {
 impl Readers {
     pub fn insert(&mut self, reader: Address, audience: Address) {
         self.0.entry(prefix(&reader.0)).or_default().push(prefix(&audience.0));
+    }
+
+    pub fn aliases(&self, reader: Address) -> Aliases {
+        let audiences = self.0.get(&prefix(&reader.0));
+        Aliases::in_policy(reader, audiences.and_then(|it| it.last()).map(|it| **it))
     }
 
     /// `None` for an identity that may read nothing.

@@ -310,9 +310,17 @@ impl Fleet {
         let has_moved = |fleet: &Self| {
             fleet.replica.own_entry().and_then(|it| it.address()) == Some(next.address())
         };
-        if self.replica.own_entry().and_then(|it| it.open_key()) == Some(self.home.address()) {
+        let open_key = self.replica.own_entry().and_then(|it| it.open_key());
+        if open_key == Some(self.home.address()) || has_moved(self) {
             self.replica.hand_over(Succession::new(&self.home.identity(), &next), Now::system());
-            self.settle(PATIENCE).await.map_err(FleetError::Unwritten)?;
+            let link = writers_link(self.home.relays(), self.home.identity());
+            match settle(&link, &mut self.replica, PATIENCE).await {
+                // It cannot be undone, and stopping would leave the home with a key that has ended.
+                Err(why) if has_moved(self) => tracing::warn!(
+                    "the mirrors lack the change of key, so have an administrator run `sealrun fleet status`: {why}"
+                ),
+                settled => settled.map_err(FleetError::Unwritten)?,
+            }
             self.check_ordered()?;
         }
         if !has_moved(self) {

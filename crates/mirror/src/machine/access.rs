@@ -13,7 +13,7 @@ use sealrun_protocol::{
     Address, BlobId, Envelope, Now, SessionId,
     mailbox::Search,
     mirror::{Answer, MirrorReply},
-    policy::{self, Backup, Claim, Clearance, Message, Policy, Question, Rules, Word},
+    policy::{self, Backup, Claim, Clearance, FleetReader, Message, Policy, Question, Rules, Word},
     route::{Datagram, LinkCommand, Route},
     session::DataDigest,
 };
@@ -80,11 +80,16 @@ impl<D: Disk> Mirror<D> {
             _ => None,
         };
         let parties = [self.identity.address(), worker];
-        let question = self.checks.question(parties, &policy, claim, read.blob());
+        let reader = match read.reader().filter(|&it| !policy.names(it)) {
+            Some(reader) => self.in_fleet(worker, &policy.rules, reader)?,
+            None => None,
+        };
+        let question = self.checks.question(parties, &policy, claim, read.blob(), reader);
         let own = self.word(question, Some(&policy).filter(|it| !it.members.is_empty()))?;
         let is_after_absence =
             matches!(read, Read::Search(..) | Read::Audit(_)) && self.was_away_from(worker);
-        self.checks.begin(read, policy, own, is_after_absence, now.tick);
+        let is_backup = matches!(read, Read::Backup { .. });
+        self.checks.begin(read, policy, own, is_after_absence, is_backup, now.tick);
         Ok(())
     }
 
@@ -128,7 +133,14 @@ impl<D: Disk> Mirror<D> {
                 self.absence.settle(read.worker());
             }
             let own = own.filter(|it| !it.rules.are_unknown);
-            let checked = checked.filter(|it| !it.policy.rules.are_unknown);
+            let mut checked = checked.filter(|it| !it.policy.rules.are_unknown);
+            if let Some((Checked { policy, revocation, .. }, reader)) =
+                checked.as_ref().zip(read.reader())
+                && !policy.names(reader)
+                && self.is_revoked(read.worker(), &policy.rules, reader, *revocation)?
+            {
+                checked = None;
+            }
             if let Read::Download(download) = read {
                 let clearance = self.clear_download(download, checked.zip(own), now)?;
                 self.downloads.push_back((download, clearance));
@@ -226,6 +238,32 @@ impl<D: Disk> Mirror<D> {
         Ok(Cow::Owned(rules.for_reader(reader, &bytes)))
     }
 
+    /// Whether the worker's fleet has revoked the reader since it made these rules, by this mirror's
+    /// bulletins or by the revocation that others have told of.
+    pub(super) fn is_revoked(
+        &mut self,
+        worker: Address,
+        rules: &Rules,
+        reader: Address,
+        heard: Option<u64>,
+    ) -> Result<bool, Error> {
+        let Some(reader) = self.in_fleet(worker, rules, reader)? else { return Ok(false) };
+        let known = rules.ends.as_ref().map_or(0, |ends| ends.version);
+        Ok(registers::revocation_of(&mut self.store, reader)?.max(heard) > Some(known))
+    }
+
+    /// `None` unless the worker is in a fleet.
+    fn in_fleet(
+        &mut self,
+        worker: Address,
+        rules: &Rules,
+        reader: Address,
+    ) -> Result<Option<FleetReader>, Error> {
+        let Some(fleet) = rules.fleet() else { return Ok(None) };
+        let aliases = self.rules_for(worker, rules, reader)?.readers.aliases(reader);
+        Ok(Some(FleetReader { fleet, aliases }))
+    }
+
     /// `None` for an identity that may read nothing now.
     fn clearance(
         &mut self,
@@ -237,7 +275,7 @@ impl<D: Disk> Mirror<D> {
         let Some(rules) = rules else { return Ok(None) };
         let rules = self.rules_for(worker, rules, reader)?;
         if let Some(ends) = &rules.ends
-            && registers::has_lost_access(&mut self.store, ends, reader, now.wall_ms)?
+            && registers::has_lapsed(&mut self.store, ends, reader, now.wall_ms)?
         {
             return Ok(None);
         }
@@ -306,11 +344,34 @@ impl<D: Disk> Mirror<D> {
             && !is_lost
             && !self.was_away_from(question.worker);
         let has_stayed = has_stayed.then_some(true);
-        Ok(Word { question, newest, set, is_sealed, is_lost, objects, undeleted_since, has_stayed })
+        let asked = question.reader.filter(|_| question.mirror != self.identity.address());
+        let revocation =
+            asked.map_or(Ok(None), |it| registers::revocation_of(&mut self.store, it))?;
+        Ok(Word {
+            question,
+            newest,
+            set,
+            is_sealed,
+            is_lost,
+            objects,
+            undeleted_since,
+            has_stayed,
+            revocation,
+        })
     }
 }
 
 impl Read {
+    fn reader(&self) -> Option<Address> {
+        match self {
+            Self::Search(search, _) => Some(search.reader.address()),
+            Self::Download(Download { reader, .. }) | Self::Backup { holder: reader, .. } => {
+                Some(*reader)
+            }
+            Self::Copy(..) | Self::Audit(_) => None,
+        }
+    }
+
     fn blob(&self) -> Option<BlobId> {
         if let Self::Download(download) = self { Some(download.blob) } else { None }
     }

@@ -12,7 +12,7 @@ mod peers;
 mod standing;
 mod values;
 
-pub use values::{has_lost_access, has_removed, is_register};
+pub use values::{has_lapsed, has_removed, is_register, revocation_of};
 
 use crate::{
     Error,

@@ -11,7 +11,7 @@ use sealrun_protocol::{
     Address, Hash, codec,
     fleet::{Bulletin, MAX_BULLETIN_BYTES, MAX_COPIES, Value},
     mirror::Entry,
-    policy::{End, Ends},
+    policy::{Ends, FleetReader},
 };
 use sealrun_storage::Disk;
 
@@ -43,20 +43,26 @@ pub fn has_removed<D: Disk>(
     Ok(bulletins(store, fleet)?.iter().any(|(_, bulletin)| bulletin.has_removed(admin)))
 }
 
-/// Whether the fleet has revoked a reader since the policy, or let their grant run out.
-pub fn has_lost_access<D: Disk>(
+/// The version of the roster that last revoked the reader, by the bulletins that are held.
+pub fn revocation_of<D: Disk>(
+    store: &mut Store<D>,
+    reader: FleetReader,
+) -> Result<Option<u64>, Error> {
+    let held = bulletins(store, reader.fleet)?;
+    Ok(held.iter().filter_map(|(_, bulletin)| bulletin.revocation_of(reader.aliases)).max())
+}
+
+/// Whether the fleet has let a reader's grant run out.
+pub fn has_lapsed<D: Disk>(
     store: &mut Store<D>,
     ends: &Ends,
     reader: Address,
     time_ms: u64,
 ) -> Result<bool, Error> {
+    let Some(end) = ends.of(reader).filter(|end| end.time_ms <= time_ms) else { return Ok(false) };
     let held = bulletins(store, ends.fleet)?;
-    let is_renewed = |end: End| {
-        let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version());
-        newest.is_some_and(|(_, it)| it.renews(ends.version, end.tags, time_ms))
-    };
-    Ok(held.iter().any(|(_, bulletin)| bulletin.has_revoked(reader, ends.version))
-        || ends.of(reader).is_some_and(|end| end.time_ms <= time_ms && !is_renewed(end)))
+    let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version());
+    Ok(!newest.is_some_and(|(_, it)| it.renews(ends.version, end.tags, time_ms)))
 }
 
 /// With their slots.

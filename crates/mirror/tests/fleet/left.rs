@@ -1,8 +1,8 @@
 //! Changes that wait on the mirrors for a coordinator that is off.
 
-use crate::net::{Net, terms};
+use crate::net::{Net, User, claim, terms};
 use sealrun_protocol::{
-    fleet::{Grant, Outcome, Refusal, Registers, Terms},
+    fleet::{Aliases, Grant, Outcome, Refusal, Registers, Replica, Terms},
     limits::MAX_LIFETIME_MS,
 };
 
@@ -106,4 +106,90 @@ fn edits_past_the_mirrors_room_are_refused_but_a_revocation_is_not() {
     net.switch_on(hub);
     net.read(&mut ada);
     assert!(!ada.knows(&bob) && ada.replica.roster().unused_tickets().count() == count);
+}
+
+/// More entries than a bulletin has room for.
+fn invite_a_class(net: &mut Net, admin: &mut User, class: &str) {
+    for row in 0..16 {
+        let mut names = (0..64).map(|seat| format!("{class}-{row}-{seat}"));
+        net.edit(admin, |edit| names.try_for_each(|it| edit.invite(&it, &terms()).map(drop)));
+    }
+}
+
+#[test]
+fn an_administrator_who_is_far_behind_replaces_no_bulletin_until_he_has_caught_up() {
+    let (mut net, mut ada) = Net::new(1);
+    let [mut bob, _] = ["bob", "eve"].map(|name| net.add_admin(&mut ada, name));
+    net.read(&mut bob);
+    invite_a_class(&mut net, &mut ada, "a");
+    net.edit(&mut ada, |edit| edit.revoke("eve"));
+    let (hub, adas) = (net.switch_off(), net.ask(0, &ada, None).digests[0]);
+    (0..3).for_each(|it| net.edit(&mut bob, |edit| edit.allow(Grant::of_all(&format!("g{it}")))));
+    let held = net.ask(0, &ada, None).digests;
+    assert!(held.len() == 2 && held.contains(&adas));
+    net.switch_on(hub);
+    net.edit(&mut bob, |_| Ok(()));
+    assert_eq!(net.ask(0, &ada, None).digests.len(), 1);
+}
+
+#[test]
+fn a_worker_that_is_far_behind_obeys_what_it_can_and_fetches_the_rest_from_any_worker() {
+    let (mut net, mut ada) = Net::new(1);
+    let [mut worker, mut spare] = ["seq", "spare"].map(|name| net.add_worker(&mut ada, name));
+    let [bob, cy, dee] = ["bob", "cy", "dee"].map(|name| net.add_admin(&mut ada, name));
+    net.read(&mut worker);
+    net.edit(&mut ada, |edit| edit.revoke("bob"));
+    invite_a_class(&mut net, &mut ada, "a");
+    net.edit(&mut ada, |edit| edit.revoke("cy"));
+    net.read(&mut spare);
+    net.switch_off();
+    net.edit(&mut ada, |edit| edit.revoke("dee"));
+    net.read(&mut worker);
+    assert!(!worker.knows(&cy) && !worker.knows(&dee));
+    let doubts = [&ada, &bob].map(|it| worker.replica.is_ended_beyond_log(it.identity.address()));
+    assert_eq!(doubts, [false, true]);
+    net.switch_on(spare);
+    net.read(&mut worker);
+    assert_eq!(worker.people(), ["ada"]);
+}
+
+#[test]
+fn a_left_revocation_of_an_address_that_proves_to_be_a_members_is_not_done() {
+    let (mut net, mut ada) = Net::new(1);
+    let ticket = net.invite(&mut ada, "bob");
+    let address = net.join(&ticket).identity.address().to_string();
+    let hub = net.switch_off();
+    net.seal(&mut ada, |edit| edit.revoke(&address).unwrap());
+    net.switch_on(hub);
+    net.read(&mut ada);
+    assert_eq!(ada.replica.outcome(), Outcome::Refused(Refusal::Stale));
+}
+
+#[test]
+fn a_revoked_identity_joins_again_only_under_its_own_name() {
+    let (mut net, mut ada) = Net::new(1);
+    let mut bob = net.add_admin(&mut ada, "bob");
+    net.edit(&mut ada, |edit| edit.revoke("bob"));
+    for (name, outcome) in [("cy", Outcome::Refused(Refusal::Taken)), ("bob", Outcome::Ordered)] {
+        let terms = Terms { replace: name == "bob", ..terms() };
+        let ticket = net.edit(&mut ada, |edit| edit.invite(name, &terms));
+        bob.replica =
+            Replica::for_joining(ticket.membership.clone(), bob.identity.clone(), net.rng.fork());
+        net.read(&mut bob);
+        bob.replica.hand_over(claim(&ticket, &bob), net.now);
+        net.settle(&mut [&mut bob]);
+        assert_eq!(bob.replica.outcome(), outcome);
+    }
+}
+
+#[test]
+fn a_bulletin_lists_each_revocation_even_of_somebody_whom_only_the_workers_know() {
+    let (mut net, mut ada) = Net::new(1);
+    let guest = net.identity().address();
+    for _ in 0..2 {
+        net.edit(&mut ada, |edit| edit.revoke(&guest.to_string()));
+        let listed =
+            net.ask(0, &ada, None).bulletin.unwrap().revocation_of(Aliases::new(guest, guest));
+        assert_eq!(listed, Some(ada.replica.roster().version()));
+    }
 }

@@ -5,7 +5,7 @@
 
 use super::{
     Access, Admin, Change, Entry, Fact, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster,
-    admin, appointment::Rank, entry::Signed, history::History,
+    admin, appointment::Rank, entry::Signed, history::History, state::State,
 };
 use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
 use minicbor::{Decode, Encode, bytes::ByteVec};
@@ -57,13 +57,20 @@ pub(super) struct Summary {
     /// Whom to ask for the log. It is only a hint.
     #[n(1)]
     pub host: Option<Address>,
-    /// The start of each revoked address, and the version that revoked it, or the greatest if it is left.
+    /// The start of each revoked address, and the version that revoked it, or the greatest if it is
+    /// left or follows a census.
     #[n(2)]
     revoked: BTreeMap<u64, u64>,
     /// The digest of its writer's mark.
     #[n(3)]
     pub mark: Hash,
 }
+
+/// What a bulletin may list a reader under: the start of their address, and of their entry's first.
+/// An administrator may not have heard of the later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Aliases(#[n(0)] [u64; 2]);
 
 #[derive(Encode, Decode)]
 pub(super) struct News {
@@ -90,9 +97,13 @@ impl Bulletin {
             seal(&reader_key(secret, id), codec::encode(&(key, is_admin.then_some(secret)))).into()
         });
         let revoked = state.revoked.iter().rev().take(MAX_REVOKED).rev();
-        let ordered =
-            |version| if version > history.state().roster.version() { u64::MAX } else { version };
-        let revoked = revoked.map(|&(key, version)| (key, ordered(version)));
+        // A worker's greater version shows that it knew of a revocation only if both are of one branch.
+        let revoked = revoked.map(|&(key, version)| {
+            let is_left = version > history.state().roster.version();
+            let is_forked =
+                state.forked_at.is_some_and(|at| at < version) && !roster.is_live_key(key);
+            (key, if is_left || is_forked { u64::MAX } else { version })
+        });
         let unheard = users.iter().filter(|it| roster.get(*it.0).is_some_and(Fact::is_ended));
         let revoked = revoked.chain(unheard.map(|(_, &key)| (key, u64::MAX)));
         let revoked = revoked.map(|(key, version)| (start_of(key), version)).collect();
@@ -146,10 +157,9 @@ impl Bulletin {
         self.claims().is_some_and(|it| it.admins.iter().any(|it| it.address == admin && it.removed))
     }
 
-    /// Whether this identity was revoked after that version of the roster.
-    pub fn has_revoked(&self, reader: Address, version: u64) -> bool {
-        let summary = self.claims().and_then(|it| it.summary);
-        summary.is_some_and(|it| it.revoked.get(&start_of(reader)) > Some(&version))
+    /// The version of the roster that last revoked this reader.
+    pub fn revocation_of(&self, reader: Aliases) -> Option<u64> {
+        self.claims()?.summary?.revocation_of(reader)
     }
 
     /// Whether it is later than that version, and has each tag last beyond that time.
@@ -187,7 +197,38 @@ impl Bulletin {
     }
 }
 
+impl Aliases {
+    pub fn new(reader: Address, first: Address) -> Self {
+        Self([reader, first].map(start_of))
+    }
+
+    /// Stands for a first address in a policy, as the reader's last audience. No blob names it.
+    pub fn audience(first: Address) -> Address {
+        Address(first.0.map(|byte| !byte))
+    }
+
+    /// Any other audience is a keyed hash, and so is in no bulletin.
+    pub(crate) fn in_policy(reader: Address, last_audience: Option<[u8; 8]>) -> Self {
+        let own = start_of(reader);
+        Self([own, last_audience.map_or(own, |it| !u64::from_be_bytes(it))])
+    }
+}
+
+impl Summary {
+    pub fn revocation_of(&self, reader: Aliases) -> Option<u64> {
+        reader.0.iter().filter_map(|it| self.revoked.get(it).copied()).max()
+    }
+}
+
 impl Contents {
+    /// Whether the state has outranked it, and has ended every identity and office that it has.
+    pub fn is_outdone_by(&self, state: &State) -> bool {
+        let known = HashSet::<_>::from_iter(state.revoked.iter().map(|it| start_of(it.0)));
+        let is_known = |it: &Summary| it.revoked.keys().all(|key| known.contains(key));
+        self.summary.as_ref().is_some_and(|it| it.rank < state.rank && is_known(it))
+            && !self.admins.iter().any(|it| it.removed && state.roster.is_admin(it.address))
+    }
+
     /// Also returns the fleet's secret, if the reader is an administrator.
     pub fn open<T: for<'b> Decode<'b, ()>>(
         mut self,

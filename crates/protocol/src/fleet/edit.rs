@@ -100,6 +100,24 @@ impl Edit {
         &self.roster
     }
 
+    /// Whether it ends an identity or a ticket, or takes a task or time from a grant.
+    pub fn takes_away(&self) -> bool {
+        self.before.facts.facts().any(|(id, fact)| match (fact, self.roster.get(id)) {
+            (Fact::Grant(old), Some(Fact::Removed)) => {
+                let mut same =
+                    self.roster.grants().filter(|it| it.to == old.to && it.worker == old.worker);
+                !same.any(|new| new.covers(old))
+                    && old.expires_ms.is_none_or(|it| it > self.time_ms)
+            }
+            (Fact::Party(old), Some(new)) => {
+                old.is_live()
+                    && new.is_ended()
+                    && (old.address().is_some() || old.expires_ms > self.time_ms)
+            }
+            _ => false,
+        })
+    }
+
     pub fn check_name(name: &str) -> Result {
         let is_plain = name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
         // A name that looks like an address could pass for another party.
@@ -157,12 +175,13 @@ impl Edit {
     /// Takes a name or an address, which may be of a user whom only the workers know.
     pub fn revoke(&mut self, who: &str) -> Result {
         let address = who.parse::<Address>().ok();
-        let is_meant = |person: &&Party| {
-            person.name == who
-                || person.is_live() && address.is_some_and(|it| person.addresses().contains(&it))
+        let is_meant = |(id, person): &(FactId, &Party)| {
+            let is_theirs =
+                |it| person.addresses().contains(&it) || self.users.get(id) == Some(&it);
+            person.name == who || person.is_live() && address.is_some_and(is_theirs)
         };
-        let people = self.roster.parties(Kind::Person).map(|(_, person)| person);
-        let mut names: Vec<_> = people.filter(is_meant).map(|it| it.name.clone()).collect();
+        let people = self.roster.parties(Kind::Person);
+        let mut names: Vec<_> = people.filter(is_meant).map(|it| it.1.name.clone()).collect();
         if names.is_empty() {
             let address = address.ok_or_else(|| EditError::Unknown("person", who.into()))?;
             self.insert(Fact::Party(Party::without_ticket(who.into(), address)));

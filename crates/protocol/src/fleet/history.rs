@@ -5,7 +5,7 @@
 //! until that branch has taken them in.
 
 use super::{
-    Change, Entry, Head, Membership, Refusal, Roster, admin,
+    Change, Entry, FactId, Head, Kind, Membership, Refusal, Roster, admin,
     entry::{Delta, Sort},
     log::Log,
     state::State,
@@ -139,6 +139,20 @@ impl History {
     pub fn last_left_ms(&self) -> u64 {
         let expiries = self.left.iter().filter_map(Change::delta).map(|it| it.expires_ms);
         expiries.max().unwrap_or(0).saturating_sub(MAX_LIFETIME_MS)
+    }
+
+    /// Each person's last key, after the changes of key that the log has yet to take.
+    pub fn newest_keys(&self) -> BTreeMap<Address, FactId> {
+        let people = self.state().roster.parties(Kind::Person).filter(|(_, it)| it.is_live());
+        let mut keys = BTreeMap::from_iter(people.filter_map(|(id, it)| Some((it.address()?, id))));
+        for change in &self.left {
+            if let Change::Succession(_, succession) = change
+                && let Some(person) = keys.remove(&succession.from())
+            {
+                keys.entry(succession.to()).or_insert(person);
+            }
+        }
+        keys
     }
 
     /// Whether the log has all that the issuer of this party's ticket knew.
@@ -312,7 +326,7 @@ impl History {
     fn urgent(&self) -> impl Iterator<Item = (Hash, Delta)> {
         let valid = self.left_edits().filter(|change| self.state().effect(change).is_ok());
         let deltas = valid.filter_map(|change| Some((change.edit()?.digest(), change.delta()?)));
-        deltas.filter(|(_, delta)| delta.is_urgent() && delta.seen <= self.log.head().length)
+        deltas.filter(|(_, delta)| delta.is_urgent())
     }
 
     fn take_hastily(&mut self, entry: &Entry) -> bool {

@@ -25,7 +25,7 @@ mod upgrade;
 pub use access::{Access, GrantTag};
 pub use admin::Admin;
 pub use appointment::{Appointment, Loss, Origin};
-pub use bulletin::Bulletin;
+pub use bulletin::{Aliases, Bulletin};
 pub use edit::{Edit, EditError, Terms};
 pub use entry::{Change, Entry, Head};
 pub use history::{Mark, Saved};

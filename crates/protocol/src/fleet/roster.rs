@@ -127,6 +127,14 @@ impl Grant {
     pub fn of_all(to: &str) -> Self {
         Self { to: to.into(), worker: None, tasks: Vec::new(), expires_ms: None, given_ms: None }
     }
+
+    /// Whether it allows every task that the other does, and for as long.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        let has_all =
+            !other.tasks.is_empty() && other.tasks.iter().all(|it| self.tasks.contains(it));
+        let end = |grant: &Self| grant.expires_ms.unwrap_or(u64::MAX);
+        (self.tasks.is_empty() || has_all) && end(self) >= end(other)
+    }
 }
 
 /// A worker obeys an order when it first learns of it, so a replay does nothing.
@@ -328,11 +336,25 @@ impl Roster {
         self.facts_mut().filter_map(|it| if let Fact::Party(it) = it { Some(it) } else { None })
     }
 
+    /// Whether a party that has not ended has had this address.
+    pub(super) fn is_live_key(&self, key: Address) -> bool {
+        let mut parties = self.present(Kind::Person).chain(self.present(Kind::Worker));
+        parties.any(|(party, _)| party.addresses().contains(&key))
+    }
+
     /// Whether it is a ticket's address, or a key that a live party has had.
     pub(super) fn is_taken(&self, key: Address) -> bool {
         let mut parties = self.parties(Kind::Person).chain(self.parties(Kind::Worker));
-        let count = |party: &Party| if party.is_live() { party.keys.len() } else { 1 };
+        let count = |party: &Party| {
+            if party.is_live() { party.keys.len() } else { 1 }
+        };
         parties.any(|(_, party)| party.keys.iter().take(count(party)).any(|&it| it == key))
+    }
+
+    /// Whether a person of another name has had this key, which opens their results for good.
+    pub(super) fn was_anothers(&self, key: Address, name: &str) -> bool {
+        self.parties(Kind::Person)
+            .any(|(_, it)| it.keys.contains(&key) && it.is_other_person_than(name))
     }
 
     /// Withdraws the unused tickets of everybody who has lost office. One who has only changed keys
@@ -412,6 +434,11 @@ impl Party {
 
     fn is_unused(&self) -> bool {
         self.is_live() && self.address().is_none()
+    }
+
+    /// An entry that only revokes an address says nothing of whose that is.
+    pub fn is_other_person_than(&self, name: &str) -> bool {
+        self.name != name && self.name.parse::<Address>().is_err()
     }
 
     pub fn is_live(&self) -> bool {

@@ -20,10 +20,14 @@ pub(super) struct State {
     pub last_edit: Hash,
     /// Each edit that is in the log, and whether it took effect.
     pub edits: HashMap<Hash, bool>,
-    /// Each address whose entry has ended, with the version that ended it.
+    /// Each address whose entry has ended, with the version that last ended or revoked it.
     pub revoked: Vec<(Address, u64)>,
     /// How many of the log's facts are a later release's.
     pub unknown_facts: usize,
+    /// The parties that have a key from an orphan.
+    pub adopted: HashSet<FactId>,
+    /// The version at the first census. From there on, another branch may have counted further.
+    pub forked_at: Option<u64>,
     /// The tickets that another orderer may have spent. A second holder must not pass for the first.
     barred: HashSet<FactId>,
     /// The workers that have been appointed, on this branch or on one whose orphans it has.
@@ -56,7 +60,10 @@ pub enum Refusal {
     #[error("that has been withdrawn; ask for a new one")]
     Withdrawn,
     #[n(6)]
-    #[error("this identity is in it already, under another name")]
+    #[error(
+        "this identity is in it already, under another name, or was. Another person needs a home \
+         of their own: set SEALRUN_HOME to a new folder. A worker needs `sealrun fleet remove` first"
+    )]
     Taken,
     #[n(7)]
     #[error(
@@ -82,10 +89,12 @@ pub(super) struct Effect {
     leads: Roster,
     /// Whoever orders it must do so before then.
     expires_ms: Option<u64>,
-    /// Whoever orders it must see that no party has this key.
-    new_key: Option<Address>,
+    /// Whoever orders it must see that this key is free for the party of this name.
+    new_key: Option<(Address, String)>,
     /// For [`State::hosts`].
     host: Option<FactId>,
+    /// For [`State::adopted`].
+    adopted: Option<FactId>,
     is_decree: bool,
     /// It shows that somebody else has ordered entries, or spent tickets before there was a log.
     bars_tickets: bool,
@@ -119,7 +128,11 @@ impl State {
         match effect {
             Effect { expires_ms: Some(at), .. } if at <= time_ms => Err(Refusal::Expired),
             // Through a used ticket or an old key, one entry could otherwise reach another's key.
-            Effect { new_key: Some(key), .. } if self.roster.is_taken(key) => Err(Refusal::Taken),
+            Effect { new_key: Some((key, ref name)), .. }
+                if self.roster.is_taken(key) || self.roster.was_anothers(key, name) =>
+            {
+                Err(Refusal::Taken)
+            }
             _ => Ok(effect),
         }
     }
@@ -151,7 +164,10 @@ impl State {
         };
         let live = |kind| self.roster.parties(kind).map(|it| it.1).filter(|it| it.is_live());
         delta.facts.facts().any(|(_, fact)| match fact {
-            Fact::Party(ended) => live(ended.kind).any(|it| it.name == ended.name),
+            Fact::Party(ended) => live(ended.kind).any(|it| {
+                it.name == ended.name
+                    || ended.name.parse().is_ok_and(|address| it.addresses().contains(&address))
+            }),
             Fact::Admin(ended) => live(Kind::Person).map(Party::addresses).any(|keys| {
                 keys.contains(&ended.address)
                     && !keys.contains(&edit.signer())
@@ -171,6 +187,7 @@ impl State {
 
     pub fn apply(&mut self, effect: Effect) {
         self.hosts.extend(effect.host);
+        self.adopted.extend(effect.adopted);
         let Effect { facts, author, edit, is_barrier, leads, bars_tickets, .. } = effect;
         let is_unknown = |fact: &Fact| !fact.is_known();
         self.unknown_facts += facts.facts().filter(|it| is_unknown(it.1)).count();
@@ -179,17 +196,17 @@ impl State {
         let takes_away = has(|it| it.is_ended() || matches!(it, Fact::Removed | Fact::Freed(..)));
         let may_move = has(|it| matches!(it, Fact::Coordinator(_) | Fact::Unknown(_)))
             || self.first_ticket.is_some_and(|id| facts.get(id).is_some());
-        let ended = Vec::from_iter(facts.facts().filter(|it| it.1.is_ended()).map(|it| it.0));
-        let ended =
-            ended.into_iter().filter(|&id| self.roster.get(id).is_some_and(|it| !it.is_ended()));
+        let revoked = Vec::from_iter(facts.facts().filter(|it| it.1.is_ended()).map(|it| it.0));
+        let ended = revoked
+            .iter()
+            .copied()
+            .filter(|&id| self.roster.get(id).is_some_and(|it| !it.is_ended()));
         let ended = Vec::from_iter(ended);
 
         self.roster.apply(facts);
         self.end_offices(&ended, author);
         self.roster.count_entry(takes_away);
-        let keys =
-            ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(|it| it.addresses());
-        self.revoked.extend(keys.map(|&key| (key, self.roster.version())));
+        self.list_as_revoked(&revoked);
         self.edits.extend(edit);
         if let Some((digest, _)) = edit.filter(|_| is_barrier) {
             self.last_edit = digest;
@@ -198,6 +215,9 @@ impl State {
             self.find_host();
         }
         let is_census = is_first || census != self.rank.census();
+        if is_census && !is_first {
+            self.forked_at.get_or_insert(self.roster.version());
+        }
         let awaited = match is_census {
             true => self.leads_in(&self.roster, author),
             false => self.leads_in(&leads, None),
@@ -216,6 +236,15 @@ impl State {
         self.barred.extend(unused.filter(|(_, it)| it.kind == Kind::Person).map(|(id, _)| id));
         let salt = !self.rank.census();
         self.roster.apply(awaited.into_iter().map(|id| (id ^ salt, Fact::Awaited(id))).collect());
+    }
+
+    /// An entry that had ended before counts too, since a worker may have let its identity in again.
+    fn list_as_revoked(&mut self, ended: &[FactId]) {
+        let keys = ended.iter().filter_map(|&id| self.roster.party(id)).flat_map(Party::addresses);
+        for &key in keys.filter(|&&key| !self.roster.is_live_key(key)) {
+            self.revoked.retain(|it| it.0 != key);
+            self.revoked.push((key, self.roster.version()));
+        }
     }
 
     fn is_admin(&self, key: Address) -> bool {
@@ -311,13 +340,20 @@ impl State {
             let is_twin =
                 was_ordered && party.kind == Kind::Worker && party.keys.first() == Some(&from);
             return is_twin.then(|| self.second_machine(party, to)).flatten().ok_or(Refusal::Used);
-        } else if !was_ordered && self.barred.contains(&id) {
+        } else if !was_ordered && party.address().is_none() && self.barred.contains(&id) {
             return Err(Refusal::Doubtful);
         }
         let expires_ms = party.address().is_none().then_some(party.expires_ms);
+        let new_key = Some((to, party.name.clone()));
         party.succeed(succession);
         let facts = Roster::from_iter([(id, Fact::Party(party))]);
-        Ok(Effect { facts, expires_ms, new_key: Some(to), ..Effect::default() })
+        Ok(Effect {
+            facts,
+            expires_ms,
+            new_key,
+            adopted: was_ordered.then_some(id),
+            ..Effect::default()
+        })
     }
 
     /// Two branches gave one ticket to two machines. The other counts as removed, so a census waits for it.

@@ -21,8 +21,10 @@ impl Admin<'_> {
         &mut self,
         change: impl Fn(&mut Edit) -> Result<T, EditError>,
     ) -> Result<T> {
-        let noting = |edit: &mut Edit| Ok((edit.roster().clone(), change(edit)?));
-        let (before, value) = self.fleet.edit(noting).await?;
+        let noting =
+            |edit: &mut Edit| Ok((edit.roster().clone(), change(edit)?, edit.takes_away()));
+        let (before, value, takes_away) = self.fleet.edit(noting).await?;
+        self.takes_away |= takes_away;
         if self.fleet.outcome() == Outcome::Left {
             output::note(text::line(&format!(
                 "{}, so the change is left on the relay, which could withhold it. Workers obey a revocation or an \
@@ -67,17 +69,21 @@ impl Admin<'_> {
                 unused.join(", ")
             )));
         }
-        Ok(code)
+        if self.takes_away { self.say_when_it_binds(code).await } else { Ok(code) }
     }
 
-    /// A change that takes access away.
+    /// A change that takes access away, even if an earlier one that is left has done so already.
     pub(super) async fn restrict(
         &mut self,
         change: impl Fn(&mut Edit) -> Result<(), EditError>,
         patience: Patience,
         done: &str,
     ) -> Result<ExitCode> {
-        let code = self.change(change, patience, done).await?;
+        self.takes_away = true;
+        self.change(change, patience, done).await
+    }
+
+    async fn say_when_it_binds(&self, code: ExitCode) -> Result<ExitCode> {
         let confirmed = self.fleet.confirmed();
         if self.fleet.workers().any(|worker| !confirmed.contains(&worker.1)) {
             let Some(time) = self.binds_by().await else {

@@ -40,6 +40,8 @@ struct Admin<'a> {
     format: Format,
     /// The names on the tickets and invitations that this command withdrew with their issuer.
     withdrawn: Vec<String>,
+    /// This command takes access away, so it is not done while its change is only left.
+    takes_away: bool,
 }
 
 pub async fn run(client: &Client, args: Args, format: Format) -> Result<ExitCode> {
@@ -52,7 +54,9 @@ pub async fn run(client: &Client, args: Args, format: Format) -> Result<ExitCode
         return Ok(ExitCode::SUCCESS);
     }
     let fleet = Fleet::open(client.home(), args.fleet.as_deref())?;
-    Admin { client, fleet, format, withdrawn: Vec::new() }.run(args.command).await
+    Admin { client, fleet, format, withdrawn: Vec::new(), takes_away: false }
+        .run(args.command)
+        .await
 }
 
 /// `join`, with a fleet's invitation.
@@ -93,8 +97,8 @@ impl Admin<'_> {
                     self.confirm(&self.all_workers(), Patience { wait: None }).await?;
                     output::note(suspension(&person));
                 }
-                let code = self.print_ticket(ticket, ttl, ("invitation", "join"))?;
-                Ok(if replace { self.unless_left(code) } else { code })
+                self.takes_away |= replace;
+                self.print_ticket(ticket, ttl, ("invitation", "join"))
             }
             Command::Revoke { person, patience } => {
                 let done = format!("revoked {person}; jobs that are running carry on");
@@ -237,7 +241,7 @@ impl Admin<'_> {
             humantime::format_duration(ttl)
         ));
         self.format.print(&json!({ what: ticket.to_string() }), || ticket.to_string())?;
-        Ok(ExitCode::SUCCESS)
+        Ok(if self.takes_away { self.unless_left(ExitCode::SUCCESS) } else { ExitCode::SUCCESS })
     }
 
     /// A mistyped name makes a group that gives nobody anything.

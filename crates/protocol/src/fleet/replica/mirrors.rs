@@ -2,7 +2,8 @@
 
 use super::{Outcome, Post, Replica};
 use crate::fleet::{
-    Bulletin, Change, FactId, Party, Put, Query, Refusal, Registers, Succession, Value,
+    Bulletin, Change, Entry, FactId, Kind, Party, Put, Query, Refusal, Registers, Succession,
+    Value,
     bulletin::{News, room_for},
     entry::Delta,
     history::History,
@@ -19,6 +20,10 @@ const MAX_TICKETS: usize = 6144;
 
 impl Replica {
     pub(super) fn next_put(&mut self, now: Now) -> Option<Put> {
+        if self.outcome() == Outcome::Left {
+            let own = self.identity.address();
+            self.errand.post.take_if(|it| matches!(it, Post::Succession(it) if it.from() == own));
+        }
         if self.outcome() == Outcome::Left && self.errand.post.is_some() {
             let left_bytes: usize = self.history.left_edits().map(codec::encoded_len).sum();
             let own = self.errand.own.as_ref().filter(|_| self.history.is_found());
@@ -33,11 +38,18 @@ impl Replica {
             .as_ref()
             .filter(|_| !matches!(self.outcome(), Outcome::Refused(_)))?
         {
-            Post::Use(succession) => Some(Put::Succession((**succession).clone())),
+            Post::Succession(succession) => Some(Put::Succession((**succession).clone())),
             Post::Bulletin(signer) => {
                 let mut replaces = Vec::from_iter(self.board.bulletins.keys().copied());
                 let forebears = self.bulletins().flat_map(|(_, contents)| contents.replaces);
                 replaces.extend(forebears.take(MAX_FOREBEARS));
+                // This one would lack their revocations, and a mirror may have only their forebears.
+                for (unread, contents) in self.bulletins() {
+                    let digest = unread.digest();
+                    if self.beyond.contains_key(&digest) {
+                        replaces.retain(|it| *it != digest && !contents.replaces.contains(it));
+                    }
+                }
                 let (keys, context) = ((&**signer, self.secret?), (now.wall_ms, &mut self.rng));
                 Some(Put::Bulletin(Bulletin::new(
                     (&self.history, &self.users),
@@ -77,7 +89,18 @@ impl Replica {
         let mut wanted =
             Vec::from_iter(unused.filter(|it| wants_all || state.is_first_ticket(it.0)));
         wanted.sort_by_key(|(_, party)| party.expires_ms);
-        wanted.iter().rev().take(MAX_TICKETS).filter_map(|(_, party)| party.open_key()).collect()
+        let tickets = wanted.iter().rev().filter_map(|(_, party)| party.open_key());
+        tickets.chain(self.doubtful_keys().into_keys()).take(MAX_TICKETS).collect()
+    }
+
+    /// The people's keys that a lost host may have replaced. An administrator whose coordinator is silent
+    /// may be about to recover it. The next host looks after the keys that only orphans told of.
+    fn doubtful_keys(&self) -> BTreeMap<Address, FactId> {
+        let adopted = &self.history.state().adopted;
+        let has_any = self.errand.wants_uses || self.is_orderer() && !adopted.is_empty();
+        let mut keys = if has_any { self.history.newest_keys() } else { BTreeMap::new() };
+        keys.retain(|_, person| self.errand.wants_uses || adopted.contains(person));
+        keys
     }
 
     /// Those that a left edit makes or withdraws too.
@@ -153,16 +176,47 @@ impl Replica {
         }
     }
 
-    fn read_bulletins(&mut self) {
+    pub(super) fn read_bulletins(&mut self) {
         let reader_key = self.membership().reader_key;
-        let mut all = Vec::from_iter(self.bulletins().map(|(_, contents)| contents));
-        all.retain(|contents| contents.summary.is_some());
-        all.sort_by_key(|contents| contents.version);
-        for (news, secret) in all.into_iter().filter_map(|it| it.open::<News>(&reader_key)) {
+        let mut all =
+            Vec::from_iter(self.bulletins().map(|(it, contents)| (it.digest(), contents)));
+        all.retain(|(_, contents)| contents.summary.is_some());
+        all.sort_by_key(|(_, contents)| contents.version);
+        let mut unread = Vec::new();
+        for (digest, contents) in all {
+            let version = contents.version;
+            let Some((news, secret)) = contents.open::<News>(&reader_key) else { continue };
             (self.secret, self.errand.is_addressed) = (self.secret.or(secret), true);
-            self.history.offer(news.tail);
+            if !self.take_tail(news.tail, version.saturating_sub(news.left.len() as u64)) {
+                unread.push(digest);
+            }
             news.left.into_iter().for_each(|change| self.history.leave(change));
         }
+        let beyond = unread.into_iter().filter_map(|digest| {
+            let contents = self.board.bulletins[&digest].claims()?;
+            let is_news = !contents.is_outdone_by(self.history.state());
+            Some((digest, contents.summary.filter(|_| is_news)?))
+        });
+        self.beyond = beyond.collect();
+    }
+
+    /// Returns whether these entries, which lead to that version, join on to the log. If not, their
+    /// revocations and orders count as left, since those are right anywhere.
+    fn take_tail(&mut self, tail: Vec<Entry>, version: u64) -> bool {
+        let (fleet, length) = (self.membership().fleet, self.entries().len() as u64);
+        let Some((start, _)) = tail.first().and_then(|entry| entry.open(fleet)) else {
+            return version <= self.roster().version();
+        };
+        if self.history.offer(tail.clone()) || self.history.log().contains(start) {
+            return true;
+        }
+        let is_ahead = self.history.is_found() && start.length > length;
+        for (_, change) in tail.iter().filter(|_| is_ahead).filter_map(|entry| entry.open(fleet)) {
+            if change.delta().is_some_and(|delta| delta.is_urgent()) {
+                self.history.leave(change);
+            }
+        }
+        false
     }
 
     fn read_uses(&mut self, answers: &[Registers]) {
@@ -171,13 +225,16 @@ impl Replica {
             .unused_tickets(&state)
             .into_iter()
             .filter_map(|(id, it)| Some((it.open_key()?, id)));
-        let tickets = BTreeMap::from_iter(tickets);
+        let tickets = BTreeMap::from_iter(tickets.chain(self.doubtful_keys()));
         let mut uses = Vec::from_iter(
             answers.iter().flat_map(|it| &it.successions).filter_map(Value::succession),
         );
         // Of two who raced for a ticket, the one whom most mirrors have was told that it is left.
         let all = uses.clone();
         uses.sort_by_cached_key(|own| all.iter().filter(|it| it != &own).count());
+        // A key that has joined again may have named a thief's successor under its earlier entry.
+        let is_known = |key| state.roster.name_of(Kind::Person, key).is_some();
+        uses.retain(|it| !(is_known(it.from()) && is_known(it.to())));
         for succession in uses {
             if let Some(&party) = tickets.get(&succession.from())
                 && succession.is_genuine()

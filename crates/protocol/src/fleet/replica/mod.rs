@@ -10,7 +10,7 @@ use super::{
     Admin, Change, Edit, Entry, Fact, FactId, Head, Kind, Loss, Mark, Membership, Offer, Page,
     Party, Refusal, Roster, Saved, Succession, admin,
     board::Board,
-    bulletin::reader_key,
+    bulletin::{Aliases, Summary, reader_key},
     entry::{Delta, fitting},
     history::History,
     peer::{MAX_CHANGES, PAGE_BYTES, Peer},
@@ -37,6 +37,8 @@ pub struct Replica {
     /// Who has used which ticket, by the mirrors' word alone.
     users: BTreeMap<FactId, Address>,
     board: Board,
+    /// The bulletins whose entries do not join on to this party's log.
+    beyond: BTreeMap<Hash, Summary>,
     peer: Option<Peer>,
     errand: Errand,
     /// When the call began that the coordinator last answered.
@@ -71,7 +73,7 @@ struct Errand {
     post: Option<Post>,
     is_read: bool,
     is_patient: bool,
-    /// The coordinator is silent, so an administrator asks the mirrors who has joined of late.
+    /// The coordinator is silent, so an administrator asks the mirrors who has joined or changed keys.
     wants_uses: bool,
     asked: BTreeSet<Address>,
     /// The tickets that the mirrors have been asked about.
@@ -89,7 +91,7 @@ struct Errand {
 enum Post {
     /// With its signer.
     Bulletin(Arc<Identity>),
-    Use(Box<Succession>),
+    Succession(Box<Succession>),
 }
 
 impl Replica {
@@ -108,6 +110,7 @@ impl Replica {
             secret,
             users,
             board,
+            beyond: BTreeMap::new(),
             peer,
             errand,
             heard,
@@ -192,6 +195,21 @@ impl Replica {
 
     pub fn orphans(&self) -> &BTreeMap<Head, Entry> {
         self.history.orphans()
+    }
+
+    /// How many parties have a key from an orphan. The next read looks for their later ones.
+    pub fn adopted(&self) -> usize {
+        self.history.state().adopted.len()
+    }
+
+    /// Whether a bulletin lists this identity as ended by entries that could not be fetched.
+    pub fn is_ended_beyond_log(&self, key: Address) -> bool {
+        let is_listed = |summary: &Summary| {
+            let mut people = self.roster().present(Kind::Person);
+            let first = people.find(|it| it.1 == key).map_or(key, |it| it.0.addresses()[0]);
+            summary.revocation_of(Aliases::new(key, first)) > Some(self.roster().version())
+        };
+        self.beyond.values().any(is_listed)
     }
 
     pub fn mark(&self) -> Mark {
@@ -369,10 +387,10 @@ impl Replica {
         self.begin(own, Some(Post::Bulletin(signer)), now);
     }
 
-    /// Uses this party's ticket, or changes its key. Only the use of a ticket can be left.
+    /// Uses this party's ticket, or changes its key. Only the use of a ticket can be left. The mirrors
+    /// get a change of key once it is ordered, in case the coordinator's host is then lost.
     pub fn hand_over(&mut self, succession: Succession, now: Now) {
-        let is_ticket = succession.from() != self.identity.address();
-        let post = is_ticket.then(|| Post::Use(succession.clone().into()));
+        let post = Some(Post::Succession(succession.clone().into()));
         self.begin(Some(Change::Succession(self.membership().party, succession.into())), post, now);
     }
 

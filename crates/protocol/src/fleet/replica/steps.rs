@@ -81,7 +81,8 @@ impl Replica {
         }
     }
 
-    /// Entries prove themselves, so any worker will do for them. The coordinator comes last.
+    /// Entries prove themselves, so any worker will do for them. The coordinator comes last, unless
+    /// it is silent and a bulletin shows that the log lacks some.
     fn next_to_ask(&self) -> Option<Address> {
         let (state, is_found) = (self.history.state(), self.history.is_found());
         let hints = self
@@ -97,7 +98,9 @@ impl Replica {
         let newcomers = self.users.iter().filter(|it| is_newcomer(*it.0)).map(|it| *it.1);
         let is_new =
             |it: &Address| *it != self.identity.address() && !self.errand.asked.contains(it);
-        hints.chain(newcomers).chain(state.host).find(is_new)
+        let is_behind = self.errand.is_read && !self.errand.is_heard && !self.beyond.is_empty();
+        let others = state.roster.present(Kind::Worker).filter(|_| is_behind).map(|it| it.1);
+        hints.chain(newcomers).chain(state.host).chain(others).find(is_new)
     }
 
     /// Those of the appointments that the bulletins tell of, and the log lacks.
@@ -116,12 +119,15 @@ impl Replica {
         let (peer, own) = (self.peer.get_or_insert_with(new), self.errand.own.as_ref());
         let mut changes = self.history.pending();
         changes.sort_by_key(|change| Some(change) == own);
-        // Any number of newcomers may be off.
-        let is_newcomer = self.history.state().host != Some(address)
-            && self.users.values().any(|&it| it == address);
+        // Any number of newcomers and other workers may be off.
+        let host = self.history.state().host;
+        let is_one_of_many = host != Some(address)
+            && (self.users.values().any(|&it| it == address)
+                || host.is_some_and(|host| self.errand.asked.contains(&host))
+                    && !self.beyond.is_empty());
         let patience = match own {
             Some(_) => FOR_A_CHANGE,
-            None if self.errand.is_patient && !is_newcomer => FOR_A_PATIENT_READ,
+            None if self.errand.is_patient && !is_one_of_many => FOR_A_PATIENT_READ,
             None => FOR_A_READ,
         };
         peer.begin(&self.history, changes, patience, now);
@@ -131,6 +137,9 @@ impl Replica {
         let Heard { began, is_level, is_member, answered, refusal, time_ms, loss } = heard;
         let (own, host) = (self.errand.own.as_ref(), self.history.state().host);
         self.refuse(refusal.filter(|(change, _)| Some(change) == own).map(|(_, why)| why));
+        if !self.beyond.is_empty() {
+            self.read_bulletins();
+        }
         self.order_pending(now);
         let has_joined = self.own_entry().is_some_and(|entry| entry.address().is_some());
         let entry = self.roster().party(self.membership().party);
