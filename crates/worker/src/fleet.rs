@@ -81,8 +81,8 @@ pub struct Account {
     /// The address that the roster last showed.
     #[n(5)]
     address: Option<Address>,
-    /// The tasks to which the worker's own administrator had limited an identity that has ended.
-    /// The roster gives its replacement no others.
+    /// The tasks to which the worker's own administrator last limited the person. The roster gives
+    /// their later identities no others.
     #[n(6)]
     limit: Option<Vec<String>>,
     /// The worker's own administrator has spoken, so the grant, or the lack of one, is theirs.
@@ -95,6 +95,9 @@ pub struct Account {
     /// When the last of the roster's grants to them expires, if they have no other access.
     #[n(9)]
     end: Option<End>,
+    /// The identity to which the worker's own administrator gave the name, in place of the roster's.
+    #[n(10)]
+    chosen: Option<Address>,
 }
 
 #[derive(Default)]
@@ -252,6 +255,14 @@ impl Saved {
     /// Each name whose access runs out, and when.
     pub fn ends(&self) -> impl Iterator<Item = (&str, End)> {
         self.open_accounts().filter_map(|(_, it)| Some((&*it.name, it.end?)))
+    }
+
+    /// Each name of this fleet's people, with the identity that used their invitation.
+    pub fn first_keys(&self, fleet: Address) -> impl Iterator<Item = (&str, Address)> {
+        self.open_accounts().filter_map(move |(&(of, id), account)| {
+            let person = self.roster(of).filter(|_| of == fleet)?.party(id)?;
+            Some((&*account.name, *person.addresses().first()?))
+        })
     }
 
     /// The names whose grants follow this fleet's roster.

@@ -20,6 +20,11 @@ pub enum Wait {
     Delayed(String, Delay),
     #[error("the fleet's coordinator {0} to take this worker's spent keys")]
     Upload(String),
+    #[error(
+        "the fleet's coordinator or another of its workers, for changes of the roster that seem to \
+         have ended this job's user"
+    )]
+    Entries,
     /// Every reagent's job meets this for a moment.
     #[error("the fleet's coordinator {0}")]
     Answer(String),

@@ -23,6 +23,13 @@ pub struct Change {
     pub account: Account,
 }
 
+impl Change {
+    /// Whether `allow` continues a local grant, which no revocation has ended.
+    pub fn passes_on_local_grant(&self) -> bool {
+        self.account.earlier.is_some()
+    }
+}
+
 /// A roster, arranged so that planning for one person does not go through all of it.
 pub struct Index<'a> {
     roster: &'a Roster,
@@ -54,13 +61,6 @@ impl<'a> Index<'a> {
 
     fn entries(&self, first: FactId) -> impl Iterator<Item = (FactId, &'a Party)> {
         self.entries.get(&first).into_iter().flatten().copied()
-    }
-}
-
-impl Account {
-    /// The worker's own administrator has allowed or revoked its name.
-    fn made_local(self) -> Self {
-        Self { is_local: Some(true), end: None, ..self }
     }
 }
 
@@ -97,8 +97,8 @@ impl State {
     /// The records that make this name's grant, or its lack of one, the local administrator's word.
     pub fn local_word(&self, name: &str) -> Vec<Record> {
         let named = self.fleet.open_accounts().filter(|(_, account)| account.name == name);
-        let new = named.filter(|(_, account)| account.is_local != Some(true));
-        let new = new.map(|(&(fleet, id), it)| Record::Account(fleet, id, it.clone().made_local()));
+        let new = named.filter(|(_, account)| self.made_local(account) != **account);
+        let new = new.map(|(&(fleet, id), it)| Record::Account(fleet, id, self.made_local(it)));
         let is_revoked = self.grant_named(name).is_none() && self.fleet.fleets().next().is_some();
         new.chain(is_revoked.then(|| Record::older(name, None))).collect()
     }
@@ -133,7 +133,17 @@ impl State {
     fn upgraded(&self, account: &Account) -> Account {
         let differs =
             || self.grant_named(&account.name).map(|it| &it.tasks) != account.given.as_ref();
-        Account { is_local: Some(account.is_local.unwrap_or_else(differs)), ..account.clone() }
+        match account.is_local.unwrap_or_else(differs) {
+            true => self.made_local(account),
+            false => Account { is_local: Some(false), ..account.clone() },
+        }
+    }
+
+    /// The worker's own administrator has allowed or revoked its name. A limit outlasts its grant.
+    fn made_local(&self, account: &Account) -> Account {
+        let tasks = self.grant_named(&account.name).map(|grant| grant.tasks.clone());
+        let limit = tasks.or_else(|| account.limit.clone());
+        Account { is_local: Some(true), end: None, limit, ..account.clone() }
     }
 
     /// Gives the account what it had before and `tasks`, unless the worker's own administrator has spoken.
@@ -158,7 +168,7 @@ impl Planner<'_> {
         if !person.is_live() {
             return self.end(id, person);
         }
-        let address = person.address()?;
+        let address = person.address().or_else(|| self.saved(id)?.address)?;
         let tasks = self.worker.and_then(|name| self.index.access.tasks(&person.name, name));
         let mut account = self.account(id, person, tasks.is_some())?;
         let worker = self.worker.filter(|_| !account.name.is_empty());
@@ -169,7 +179,8 @@ impl Planner<'_> {
         let holder = self.state.grant_named(&account.name).map(|grant| grant.address);
         let last = account.address.replace(address);
         let is_chosen = |it: &Address| !person.addresses().contains(it) && Some(*it) != last;
-        let to = holder.filter(is_chosen).unwrap_or(address);
+        account.chosen = holder.or(account.chosen).filter(is_chosen);
+        let to = account.chosen.unwrap_or(address);
         // Only a key that named its successor vouches for that one's queued jobs.
         let is_overruled = holder.is_some_and(|it| it != to && !person.addresses().contains(&it));
         let replace = Vec::from_iter(is_overruled.then(|| account.name.clone()));
@@ -189,10 +200,26 @@ impl Planner<'_> {
         let account = self.account(id, person, false).filter(|_| person.is_live())?;
         let saved = self.saved(id);
         let account = match account.name == name {
-            true => account.made_local(),
+            true => self.state.made_local(&account),
             false => saved.map(|_| account)?,
         };
         Some(account).filter(|account| saved != Some(account))
+    }
+
+    /// The person's account once `name` has gone to `address`, if it has that name and follows the
+    /// roster. While their invitation is unused, the address stands in for whoever will use it.
+    pub fn local_choice(
+        &self,
+        (id, person): (FactId, &Party),
+        name: &str,
+        address: Address,
+    ) -> Option<Account> {
+        let account = self.account(id, person, false).filter(|_| person.is_live());
+        let account = account.filter(|it| it.name == name && it.is_local == Some(false))?;
+        Some(match person.address() {
+            Some(_) => Account { chosen: Some(address), ..account },
+            None => Account { address: Some(address), chosen: None, ..account },
+        })
     }
 
     /// An unused invitation has no address, so nobody can tell whether it is for somebody who is
@@ -235,7 +262,7 @@ impl Planner<'_> {
             self.state.grant_named(&account.name).is_none() && !self.is_taken(&grant.name)
         });
         let account = match renamed {
-            Some(grant) => Account { name: grant.name.clone(), ..account.made_local() },
+            Some(grant) => self.state.made_local(&Account { name: grant.name.clone(), ..account }),
             None => account,
         };
         Some(account).filter(|account| !account.ended)
@@ -250,7 +277,11 @@ impl Planner<'_> {
         match account.name == self.reserved
             && self.state.holder(self.reserved).is_some_and(is_anothers)
         {
-            true => Account { name: String::new(), earlier: None, ..account.made_local() },
+            true => self.state.made_local(&Account {
+                name: String::new(),
+                earlier: None,
+                ..saved.clone()
+            }),
             false => account,
         }
     }
@@ -272,7 +303,7 @@ impl Planner<'_> {
         let last = useful.max_by_key(|grant| grant.expires_ms.unwrap_or(u64::MAX))?;
         Some(End {
             time_ms: last.expires_ms?,
-            tags: self.index.access.tags_of(person.address()?, last),
+            tags: self.index.access.tags_of(person.address().or(account.address)?, last),
         })
     }
 
@@ -350,9 +381,16 @@ impl Planner<'_> {
         let live = self.live_grant(person);
         let former = || {
             addresses.iter().find(|&&address| state.has_had_grant(address))?;
-            state.grants.values().map(|grant| &grant.name).find(is_theirs)
+            let mut names = state.grants.values().map(|grant| &grant.name).filter(is_theirs);
+            names.find(|name| !self.was_anothers(name, person))
         };
-        let name = match live.map(|grant| &grant.name).or_else(former) {
+        let before = self.index.entries(person.replaces.unwrap_or(id));
+        let accounts = before.filter_map(|(id, other)| Some((other.ended_ms, self.saved(id)?)));
+        let named = accounts.filter(|(_, it)| !it.name.is_empty());
+        let last = named.max_by_key(|(ended_ms, _)| *ended_ms).map(|(_, account)| account);
+        // Its last holder may be an identity of theirs that only this worker knows.
+        let own = last.map(|it| &it.name).filter(|it| *it != self.reserved && !self.is_taken(it));
+        let name = match live.map(|grant| &grant.name).or(own).or_else(former) {
             // One identity has used two invitations. The first counts.
             Some(name) if self.is_taken(name) => return None,
             Some(name) => name.clone(),
@@ -367,16 +405,20 @@ impl Planner<'_> {
                 names.into_iter().find(is_unused)?
             }
         };
-        let before = self.index.entries(person.replaces.unwrap_or(id));
-        let accounts = before.filter_map(|(id, other)| Some((other.ended_ms, self.saved(id)?)));
-        let last =
-            accounts.filter(|(_, it)| !it.name.is_empty()).max_by_key(|(ended_ms, _)| *ended_ms);
         let (earlier, limit) =
-            last.map(|(_, it)| (it.earlier.clone(), it.limit.clone())).unwrap_or_default();
+            last.map(|it| (it.earlier.clone(), it.limit.clone())).unwrap_or_default();
         // No roster gave a grant that comes before the account.
         let is_revoked = state.holder(&name).is_some() && state.is_revoked_after(&name, id);
         let is_local = Some(state.grant_named(&name).is_some() || is_revoked);
         Some(Account { name, earlier, limit, is_local, ..Account::default() })
+    }
+
+    /// Whether another person has had the name, as one who handed their laptop down has.
+    fn was_anothers(&self, name: &str, person: &Party) -> bool {
+        self.index.roster.parties(Kind::Person).any(|(id, other)| {
+            other.is_other_person_than(&person.name)
+                && self.saved(id).is_some_and(|account| account.name == name)
+        })
     }
 }
 

@@ -206,7 +206,7 @@ impl<D: Disk> Worker<D> {
                     Ok(answer)
                 }
             },
-            Command::Revoke { name } if name == OWNER => {
+            Command::Revoke { name } if name == OWNER && self.has_named_owner() => {
                 Err("the owner cannot be revoked; allow `owner` with another address instead"
                     .into())
             }

@@ -19,14 +19,29 @@ impl<D: Disk> Worker<D> {
         let (address, keys) = self.first_owner.clone();
         match self.state.owner.clone() {
             // A fleet's roster says what its administrators may run.
-            None if self.config.fleet.is_some() => {
-                self.record(Record::Owner(Owner { address, envelope: None }))?;
+            None if self.config.fleet.is_some() => self.make_owner(address)?,
+            None => {
+                self.allow(OWNER, address, Vec::new())?;
+                self.make_owner(address)?;
             }
-            None => self.allow(OWNER, address, Vec::new())?,
             Some(_) => {}
         }
         self.recover_policy();
         keys.inspect(|keys| self.introduce(keys));
+        Ok(())
+    }
+
+    /// Whether the owner has the name [`OWNER`]. One who returns after a revocation gets that name
+    /// back, for their results and keys, but not the worker.
+    pub(super) fn has_named_owner(&self) -> bool {
+        let named = self.state.grant_named(OWNER).zip(self.state.owner.as_ref());
+        named.is_some_and(|(grant, owner)| grant.address == owner.address)
+    }
+
+    pub(super) fn make_owner(&mut self, address: Address) -> Result {
+        if self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
+            self.record(Record::Owner(Owner { address, envelope: None }))?;
+        }
         Ok(())
     }
 
@@ -60,13 +75,21 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         self.reserve(2 * CHANGE_BYTES)?;
         // A change of identity alone says nothing of tasks, so a roster goes on deciding those.
-        let keeps_tasks = replaces && named.is_empty() && self.state.grant_named(name).is_some();
+        let (is_bare, rival) =
+            (replaces && named.is_empty() && name != OWNER, self.rival(name, Some(address)));
+        let keeps_tasks = is_bare
+            && (rival.is_some() && self.note_local_choice(name, address)?
+                || self.state.grant_named(name).is_some());
         let tasks = if replaces { self.inherited_tasks(name, named) } else { named };
-        if self.rival(name, Some(address)).is_some() {
+        if rival.is_some() {
             self.replace_identity(name)?;
         }
+        self.withdraw_invitations(name)?;
         self.allow(name, address, tasks)?;
-        if keeps_tasks && name != OWNER { Ok(()) } else { self.note_local_word(name) }
+        if name == OWNER {
+            self.make_owner(address)?;
+        }
+        if keeps_tasks { Ok(()) } else { self.note_local_word(name) }
     }
 
     /// As [`Self::revoke`], on the word of the worker's own administrator. Returns whether the name is known.
@@ -92,27 +115,31 @@ impl<D: Disk> Worker<D> {
         }
         self.reserve(CHANGE_BYTES)?;
         let permits = self.inherited_permits(name, address);
+        let is_owners = name == OWNER && self.has_named_owner();
         self.end_grant(name, None)?;
         let (id, ended, replaced) = (GrantId(self.rng.bytes()), None, None);
         let grant =
             Grant { id, name: name.into(), address, tasks, live: true, ended, replaced, permits };
         self.record(Record::Grant(grant))?;
-        if name == OWNER && self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
-            self.record(Record::Owner(Owner { address, envelope: None }))?;
-        }
-        Ok(())
+        if is_owners { self.make_owner(address) } else { Ok(()) }
     }
 
     /// Also withdraws the name's open invitations. Returns whether there was anything to revoke.
     pub(super) fn revoke(&mut self, name: &str) -> Result<bool> {
+        let any = self.withdraw_invitations(name)? || self.state.grant_named(name).is_some();
+        self.end_grant(name, None)?;
+        Ok(self.cancel_suspended(name)? || any)
+    }
+
+    /// An invitation must not undo a later word on its name. Returns whether any was open.
+    fn withdraw_invitations(&mut self, name: &str) -> Result<bool> {
         let open = self.state.invites.values().filter(|i| i.name == name && i.expires_ms > 0);
         let open: Vec<_> = open.cloned().collect();
-        let any = !open.is_empty() || self.state.grant_named(name).is_some();
+        let any = !open.is_empty();
         for invite in open {
             self.record(Record::Invite(Invite { expires_ms: 0, ..invite }))?;
         }
-        self.end_grant(name, None)?;
-        Ok(self.cancel_suspended(name)? || any)
+        Ok(any)
     }
 
     pub(super) fn invite(
@@ -121,6 +148,7 @@ impl<D: Disk> Worker<D> {
         tasks: Vec<String>,
         ttl_ms: u64,
     ) -> Result<Secret> {
+        self.withdraw_invitations(&name)?;
         let (secret, replaces) = (Secret(self.rng.bytes()), self.state.holder(&name));
         let expires_ms = self.state.clock.time_ms().saturating_add(ttl_ms);
         let secret_hash = hash(secret);
@@ -138,9 +166,7 @@ impl<D: Disk> Worker<D> {
                 let clash = self.name_clash(&invite.name, caller.user);
                 let clash = clash.or(is_taken.then(|| taken.into()));
                 if clash.is_none() {
-                    // Spent first: a crash in between must not leave it usable twice.
-                    self.reserve(3 * CHANGE_BYTES)?;
-                    self.record(Record::Invite(Invite { expires_ms: 0, ..invite.clone() }))?;
+                    // This spends it, before it gives the grant.
                     self.take_name(
                         &invite.name,
                         caller.user,

@@ -3,11 +3,12 @@
 //! The worker itself obeys a change at once. The change is *confirmed* when the policy that follows
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
-use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
+use super::{Effect, Result, Worker, commits::Step};
 use crate::{blobs::Call, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
+    fleet::Aliases,
     policy::{Backup, Ends, Page, PageRef, Readers, Regrants, Rules, dated},
     route::LinkCommand,
 };
@@ -210,6 +211,12 @@ impl<D: Disk> Worker<D> {
                 readers.insert(grant.address, self.audience(&Reader::Group(group.into())));
             }
         }
+        let fleet = self.config.fleet.iter();
+        for (name, first) in fleet.flat_map(|it| self.state.fleet.first_keys(it.fleet)) {
+            if let Some(grant) = self.state.grant_named(name).filter(|it| it.address != first) {
+                readers.insert(grant.address, Aliases::audience(first));
+            }
+        }
         readers
     }
 
@@ -235,7 +242,7 @@ impl<D: Disk> Worker<D> {
         let admins = roster.into_iter().flat_map(|roster| roster.admins()).filter(|it| !it.removed);
         // An owner who was named on the worker does not depend on the roster, unless they are an
         // administrator too: the mirrors must then obey their removal.
-        let owners_fleet = fleet.filter(|_| self.state.grant_named(OWNER).is_none());
+        let owners_fleet = fleet.filter(|_| !self.has_named_owner());
         let owner = self.state.owner.as_ref().map(|owner| (owner.address, owners_fleet));
         owner.into_iter().chain(admins.map(|admin| (admin.address, fleet))).collect()
     }

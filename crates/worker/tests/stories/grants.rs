@@ -138,8 +138,9 @@ fn an_invitation_takes_a_name_only_from_the_address_that_it_was_meant_to() {
     assert!(matches!(bench.ask(2, early)[..], [WorkerMessage::Denied(_)]));
     assert!(bench.command(invite()).unwrap().unwrap_err().contains("--replace"));
     let [first, second] = [(); 2].map(|()| join(&mut bench, Command::Replacing(invite().into())));
-    assert!(matches!(bench.ask(2, first)[..], [WorkerMessage::Card(0, _)]));
-    assert!(matches!(bench.ask(1, second)[..], [WorkerMessage::Denied(_)]));
+    assert!(matches!(bench.ask(2, first.clone())[..], [WorkerMessage::Denied(_)]));
+    assert!(matches!(bench.ask(2, second)[..], [WorkerMessage::Card(0, _)]));
+    assert!(matches!(bench.ask(1, first)[..], [WorkerMessage::Denied(_)]));
     assert_eq!([1, 2].map(|user| bench.card(user).grant.is_some()), [false, true]);
 }
 

@@ -1,14 +1,11 @@
 //! Turns the roster into ordinary grants, and ends those that expire.
 
 use super::PERSON_BYTES;
-use crate::machine::{Result, Worker, grants::OWNER};
-use crate::{
-    fleet::{
-        self, Change, Index, Planner,
-        expiry::{self, Moment},
-    },
-    state::record::{Owner, Record},
+use crate::fleet::{
+    self, Change, Index, Planner,
+    expiry::{self, Moment},
 };
+use crate::machine::{Result, Worker, grants::OWNER};
 use sealrun_protocol::{
     Address,
     fleet::{Action, Fact, FactId, Kind, Order, Roster},
@@ -35,6 +32,15 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn is_grant_in_doubt(&self, user: &str, task: &str) -> bool {
         let grants = self.fleet.expiring.get(user);
         grants.is_some_and(|grants| expiry::is_in_doubt(grants, task, self.moment()))
+    }
+
+    /// Whether a part of the roster that this worker lacks may have ended the user's identity.
+    pub(in crate::machine) fn may_have_ended(&self, user: &str) -> bool {
+        let holder = || Some(self.state.grant_named(user)?.address);
+        self.fleet
+            .member
+            .as_ref()
+            .is_some_and(|it| holder().is_some_and(|key| it.replica.is_ended_beyond_log(key)))
     }
 
     pub(in crate::machine) fn has_expiring_grants(&self) -> bool {
@@ -65,6 +71,29 @@ impl<D: Disk> Worker<D> {
             (member.next_read_at, member.is_ordered) = (self.now.tick, false);
         }
         self.state.local_word(name).into_iter().try_for_each(|it| self.record_for_fleet(it))
+    }
+
+    /// Records that the worker's own administrator gives this name to another identity, if its
+    /// tasks follow the roster. Returns whether they do.
+    pub(in crate::machine) fn note_local_choice(
+        &mut self,
+        name: &str,
+        address: Address,
+    ) -> Result<bool> {
+        let Some((membership, roster)) = self.config.fleet.as_ref().zip(self.roster()) else {
+            return Ok(false);
+        };
+        let index = &Index::of(roster);
+        let planner =
+            Planner { state: &self.state, membership, index, worker: None, reserved: OWNER };
+        let Some(record) = roster.parties(Kind::Person).find_map(|entry| {
+            let account = planner.local_choice(entry, name, address)?;
+            Some(fleet::Record::Account(membership.fleet, entry.0, account))
+        }) else {
+            return Ok(false);
+        };
+        self.fleet.is_applied = false;
+        self.record_for_fleet(record).map(|()| true)
     }
 
     /// Brings the grants up to date with the roster and the clock. A roster that may be stale waits,
@@ -121,7 +150,12 @@ impl<D: Disk> Worker<D> {
             let planner =
                 Planner { state: &self.state, membership, index, worker, reserved: OWNER };
             if let Some(change) = planner.plan(id, person) {
+                let had_named_owner = self.has_named_owner();
                 self.change_account(membership.fleet, id, change)?;
+                if had_named_owner {
+                    // At once, since a later entry may give the same identity its name back.
+                    self.keep_an_owner(roster)?;
+                }
             }
         }
         let planner = Planner { state: &self.state, membership, index, worker, reserved: OWNER };
@@ -170,6 +204,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {
+        let stays_owner = change.account.name == OWNER
+            && (change.passes_on_local_grant() || self.has_named_owner());
         let Change { revoke, replace, allow, account } = change;
         let is_saved = self.state.fleet.account(fleet, id) == Some(&account);
         if is_saved && revoke.is_empty() && replace.is_empty() && allow.is_none() {
@@ -185,6 +221,9 @@ impl<D: Disk> Worker<D> {
         replace.iter().try_for_each(|name| self.replace_identity(name))?;
         if let Some((address, tasks)) = allow {
             self.allow(&account.name, address, tasks)?;
+            if stays_owner {
+                self.make_owner(address)?;
+            }
         }
         self.record_for_fleet(fleet::Record::Account(fleet, id, account))
     }
@@ -194,12 +233,12 @@ impl<D: Disk> Worker<D> {
         let Some(owner) = self.state.owner.as_ref().map(|owner| owner.address) else {
             return Ok(());
         };
-        if self.state.grant_named(OWNER).is_some() || roster.is_admin(owner) {
+        if self.has_named_owner() || roster.is_admin(owner) {
             return Ok(());
         }
         let admins = roster.present(Kind::Person).filter(|(_, address)| roster.is_admin(*address));
         match admins.max_by_key(|(person, _)| person.addresses().contains(&owner)) {
-            Some((_, address)) => self.record(Record::Owner(Owner { address, envelope: None })),
+            Some((_, address)) => self.make_owner(address),
             None => Ok(()),
         }
     }

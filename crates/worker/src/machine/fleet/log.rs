@@ -54,9 +54,10 @@ impl<D: Disk> Worker<D> {
         self.pause_if_gap()?;
         self.tell_of_loss();
         let Some(member) = &mut self.fleet.member else { return Ok(None) };
+        let adopted = member.replica.adopted();
         let page = member.replica.answer(caller, offer, self.now);
-        if page.is_member.is_none() {
-            // Its use of a ticket may have been left on the mirrors.
+        if page.is_member.is_none() || member.replica.adopted() > adopted {
+            // The mirrors may have its use of a ticket, or a later change of key.
             member.read_soon();
         } else if member.replica.roster().name_of(Kind::Worker, caller).is_some() {
             // The page renews a lease, which a copy that has been replaced must not do.

@@ -12,6 +12,7 @@ use super::{
     fleet::BY_ORDER,
     scheduler::{PendingStart, Stage},
 };
+use crate::claimant::Wait;
 use sealrun_protocol::JobId;
 use sealrun_storage::Disk;
 
@@ -86,7 +87,7 @@ impl<D: Disk> Gate<'_, D> {
         self.of_right(job)
             .or_else(|| self.of_owner())
             .or_else(|| self.of_instrument(scheduler[&job].task()))
-            .or_else(|| self.of_clocks(job))
+            .or_else(|| self.of_doubt(job))
             .or_else(|| self.of_coordinator(job))
             .or_else(|| scheduler.would_overtake(job).then_some(Obstacle::EarlierJob))
             .or_else(|| scheduler.would_crowd(job, &config.tasks).then_some(Obstacle::TaskSlots))
@@ -103,7 +104,7 @@ impl<D: Disk> Gate<'_, D> {
         let instrument = || self.of_instrument(worker.scheduler[&job].task());
         grant
             .or_else(|| self.of_roster())
-            .or_else(|| self.of_clocks(job))
+            .or_else(|| self.of_doubt(job))
             .or_else(|| worker.consumes(job).then(instrument)?)
             // The replies that committed it may be the first to tell of a cancel that was left.
             .or_else(|| self.of_left_cancels(entry))
@@ -221,11 +222,15 @@ impl<D: Disk> Gate<'_, D> {
         let changed = self.worker.awaits_force(job).map(Obstacle::TaskChanged);
         changed
             .or_else(|| pause.map(Obstacle::paused))
-            .or_else(|| self.of_clocks(job))
+            .or_else(|| self.of_doubt(job))
             .or_else(|| self.of_coordinator(job))
     }
 
-    fn of_clocks(&self, job: JobId) -> Option<Obstacle> {
+    /// Its grant may have ended.
+    fn of_doubt(&self, job: JobId) -> Option<Obstacle> {
+        if self.worker.may_have_ended(self.worker.scheduler[&job].user()) {
+            return Some(Obstacle::Coordinator(Wait::Entries));
+        }
         let active = self.worker.has_expiring_grants().then(|| &self.worker.scheduler[&job])?;
         self.worker.is_grant_in_doubt(active.user(), active.task()).then_some(Obstacle::Clocks)
     }

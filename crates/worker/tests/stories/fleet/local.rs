@@ -203,3 +203,74 @@ fn no_local_grant_passes_on_from_an_entry_that_an_earlier_release_ended() {
     admin.accept(&mut bench, &ticket, OTHER);
     assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
 }
+
+fn newcomer(bench: &mut Bench) -> usize {
+    bench.users.push(Identity::generate(&mut Rng::seeded(bench.users.len() as u64 + 100)));
+    bench.users.len() - 1
+}
+
+fn replace(bench: &mut Bench, name: &str, user: usize) {
+    say(bench, |it| Command::Replacing(allow(it, name, user, &[]).into()));
+}
+
+/// Fails unless the user has a grant under this name.
+fn confirm_name(bench: &mut Bench, name: &str, user: usize) {
+    let clash = bench.command(allow(bench, "nobody", user, &[])).unwrap().unwrap_err();
+    assert!(clash.ends_with(&format!("{name:?}")), "{clash}");
+}
+
+#[test]
+fn a_person_keeps_their_name_after_an_identity_that_only_the_worker_knew() {
+    let (mut bench, mut admin) = fleet();
+    let new = newcomer(&mut bench);
+    replace(&mut bench, "bob", OTHER);
+    admin.invite(&mut bench, "bob", &terms(true), new);
+    confirm_name(&mut bench, "bob", new);
+}
+
+#[test]
+fn a_local_change_of_identity_outlasts_a_gap_in_the_rosters_grant() {
+    let (mut bench, mut admin) = fleet();
+    replace(&mut bench, "bob", OTHER);
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    bench.restart();
+    publish(&mut bench, &mut admin, |edit| edit.allow(Grant::of_all("bob")));
+    assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant.is_some()), [false, true]);
+}
+
+#[test]
+fn a_local_change_of_identity_after_the_fleets_follows_the_roster_too() {
+    let (mut bench, mut admin) = fleet();
+    publish(&mut bench, &mut admin, |edit| edit.invite("bob", &terms(true)).map(drop));
+    replace(&mut bench, "bob", OTHER);
+    bench.restart();
+    confirm_name(&mut bench, "bob", OTHER);
+    publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+    assert_eq!(bench.card(OTHER).grant, None);
+}
+
+#[test]
+fn a_local_limit_outlasts_a_local_revocation() {
+    let (mut bench, mut admin) = fleet();
+    say(&mut bench, |it| allow(it, "bob", BOB, &["echo"]));
+    say(&mut bench, |_| Command::Revoke { name: "bob".into() });
+    admin.invite(&mut bench, "bob", &terms(true), OTHER);
+    assert_eq!(tasks(&mut bench, OTHER), ["echo"]);
+}
+
+#[test]
+fn an_owners_next_identity_owns_the_worker_unless_a_revocation_came_between() {
+    for (is_revoked, next) in [(false, OTHER), (true, OTHER), (true, BOB)] {
+        let mut bench = Bench::new();
+        replace(&mut bench, "owner", BOB);
+        bench.ask(BOB, ClientMessage::Introduce(bench.users[BOB].public().clone()));
+        let (mut bench, mut admin) = join(bench);
+        if is_revoked {
+            admin.edit(&mut bench, |edit| edit.revoke("bob").unwrap());
+        }
+        admin.invite(&mut bench, "bob", &terms(true), next);
+        confirm_name(&mut bench, "owner", next);
+        let is_owner = bench.command(Command::Revoke { name: "owner".into() }).unwrap().is_err();
+        assert_eq!(is_owner, !is_revoked);
+    }
+}
