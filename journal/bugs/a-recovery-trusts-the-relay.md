@@ -17,5 +17,12 @@ and the story `a_recovery_at_a_newcomer_waits_for_an_earlier_holder_of_its_ticke
 - To wait under the worker's own name would make one waiver give up both machines, although the second may have keys too.
 - A ticket that the recovery itself makes would need no waiver, but is a new way to enrol.
 
-**Open, from reading only.** Such a recovery can also miss a `rotate-key` that only the last host ordered. The old key then counts until that person
-or a worker hands over the entry. A census asks workers and administrators, and cannot wait for every person.
+**An old key came back.** Such a recovery also missed a `rotate-key` that only the last host had ordered. That needed no lie, since the mirrors were
+never told of it. The old key ran reagents, and could take the name for good with a `rotate-key` of its own.
+
+**Fixed** for an honest relay. `rotate-key` stores its succession on the mirrors once it is ordered, and the recovery reads it from there. The test is
+`fleet/recovery-misses-a-change-of-key.py`. It also showed that a person whose joining a recovery had missed could never change keys again, since the bar on
+their invitation outlasted its use.
+
+**Open** if the relay hides that too, as `fleet/recovery-misses-a-hidden-change-of-key.py` shows. The old key then counts until that person or a worker
+hands over the entry. Only the person is sure to know, and a census cannot wait for every person.

@@ -1,0 +1,16 @@
+# Whoever joined on a handed-down laptop got its last user's name
+
+**Found by** a model that played a facility.
+
+**How it showed.** A newcomer used their own invitation in a leaver's home. Workers gave them the leaver's name, with her private
+results, and shut her next identity out.
+
+**Cause.** An ended person's key could join under any name, and a worker found former names by address alone.
+
+**Fix.** The coordinator refuses a key that a person of another name has had. Under an older coordinator, a worker gives nobody
+the name of another person's account. See [the design](../people-and-their-keys.md).
+
+**Test.** `testing/regressions/facility/a-student-who-inherits-a-laptop-takes-its-last-users-name.py`, and the story
+`a_revoked_identity_joins_again_only_under_its_own_name`.
+
+**Cost.** Correcting a misspelt name takes a new home.
