@@ -175,8 +175,10 @@ fn a_new_token_keeps_the_other_settings_and_stays_with_its_relay() {
     assert!(ca.is_string());
     let with = |token| json!({ "version": 6, "relays": [lab.url], "token": token, "ca": ca });
     assert_eq!(settings(&format!("--relay {} --token one", lab.url)), with("one"));
-    assert_eq!(settings("--token two"), with("two"));
-    assert_eq!(settings(&format!("--relay {}", lab.url)), with("two"));
+    let mut both = with("two");
+    both["other_tokens"] = json!(["one"]);
+    assert_eq!(settings("--token two"), both);
+    assert_eq!(settings(&format!("--relay {}", lab.url)), both);
     let moved = settings(&format!("--relay ws://{}", crate::harness::free_address()));
     assert_eq!([&moved["token"], &moved["ca"]], [&json!(null), &ca]);
 }
