@@ -104,7 +104,7 @@ impl Mirrors {
     /// Whether a move to the lab's own mirrors is put off, since those copy nothing from the relay's.
     pub fn stays_for_left_items(&self, members: &[Member]) -> bool {
         self.has_own()
-            && members.iter().all(|member| member.node.is_some())
+            && members.iter().all(|member| member.node.is_some() && self.is_unwanted(member))
             && members.iter().any(|member| self.has_left(member))
             && has_majority(members, |member| !self.is_lost(member))
     }

@@ -176,6 +176,9 @@ impl Host {
             Err(Error::Damaged(why)) => set_aside(&dir, &why).and_then(|()| open())?,
             other => other?,
         };
+        if node.is_none() {
+            mirror.set_labs_own();
+        }
         let place = dir.join(memo_place);
         let node = node.map(|url| format!("node-{}", Hash::of(url.as_bytes())));
         let memos = Memos {

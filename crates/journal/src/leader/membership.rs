@@ -192,11 +192,14 @@ impl Leader {
         }
         let is_new = |m: &&Member| proposal.newcomers.contains(&m.address);
         let level = |m: &Member| self.matched(m, mirrors) >= proposal.seq;
+        let is_seated = |new: &Member| {
+            let is_same = |old: &Member| {
+                old.address == new.address && old.node.is_none() == new.node.is_none()
+            };
+            manifest.members.iter().any(is_same)
+        };
         let ready = proposal.authorised && target.iter().filter(is_new).all(level);
-        if ready
-            && target.len() == manifest.members.len()
-            && target.iter().all(|m| contains(&manifest.members, m.address))
-        {
+        if ready && target.len() == manifest.members.len() && target.iter().all(is_seated) {
             self.membership.note_change(mirrors.peers.clock.now());
             return Some(Manifest { change: None, ..manifest.clone() });
         }

@@ -15,8 +15,11 @@ pub(super) fn improve(
     }
     let mut kept: Vec<&Member> = members.iter().filter(|member| !mirrors.is_gone(member)).collect();
     let added = onto_own(&mut kept, mirrors, term)?;
-    let changed = !added.is_empty() || (1..members.len()).contains(&kept.len());
-    changed.then(|| (kept.into_iter().cloned().chain(added).collect(), Reason::Repair))
+    // The relay may have listed one as its node, and has a say over any member with a node's name.
+    let is_misnamed = kept.iter().any(|member| member.node.is_some());
+    let changed = !added.is_empty() || (1..members.len()).contains(&kept.len()) || is_misnamed;
+    let kept = kept.into_iter().map(|member| Member { node: None, ..member.clone() });
+    changed.then(|| (kept.chain(added).collect(), Reason::Repair))
 }
 
 /// Whether a mirror is known to be of no use as a newcomer just now.

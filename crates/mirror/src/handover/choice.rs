@@ -65,7 +65,9 @@ impl Case {
         let (set, own) = (self.chain.newest(), &self.status);
         let is_wanted = match set.names(self.mirror) {
             true => {
-                self.is_uneven || self.is_ailing(own) || self.better_seats(pool, unfit).is_some()
+                self.is_uneven
+                    || self.is_ailing(own)
+                    || self.better_seats(self.bytes, pool, unfit).is_some()
             }
             false => !set.is_labs() && pool.lists(self.mirror),
         };
@@ -98,7 +100,7 @@ impl Case {
         } else if !set.names(self.mirror) {
             return if self.may_release(&voters, pool) { Choice::Release } else { Choice::Blocked };
         }
-        let better = self.better_seats(pool, unfit);
+        let better = self.better_seats(self.most_bytes(&voters), pool, unfit);
         let is_uneven = members().any(|(_, it)| it.holding.last != self.status.holding.last);
         let is_due = members().any(|(_, it)| self.is_ailing(it)) || is_uneven && self.is_uneven;
         if !is_due && better.is_none() {
@@ -139,9 +141,10 @@ impl Case {
         let is_intact = |it| voters.get(&it).is_some_and(|it| !it.holding.is_restored);
         let stays = reason.is_none() && set.addresses().all(is_intact) && worst.term == best.term;
         let sources = Vec::from_iter(voters.keys().copied());
-        let preparation = (!stays).then(|| Preparation {
+        // Even a member that is level may lack the room for results that were withheld from it.
+        let preparation = (!stays || worst < best).then(|| Preparation {
             fill: Fill { last: best, term: best.term, sources: sources.clone() },
-            optional_bytes: (reason == Some(Reason::Balance)).then_some(self.bytes),
+            optional_bytes: (reason == Some(Reason::Balance)).then(|| self.most_bytes(voters)),
         });
         let results_from = if stays { worst.seq.saturating_add(1) } else { 0 };
         Proposal {
@@ -158,7 +161,17 @@ impl Case {
         member.tenure.sealed.is_some() || member.doubts && self.chain.newest().seats.len() > 1
     }
 
-    fn better_seats(&self, pool: &Pool, unfit: &[Address]) -> Option<(Vec<Seat>, Reason)> {
+    /// A member without the blobs would otherwise move them back onto a disk that they have just left.
+    fn most_bytes(&self, voters: &Statuses) -> u64 {
+        voters.values().filter_map(|it| it.load.held).fold(self.bytes, u64::max)
+    }
+
+    fn better_seats(
+        &self,
+        bytes: u64,
+        pool: &Pool,
+        unfit: &[Address],
+    ) -> Option<(Vec<Seat>, Reason)> {
         let set = Some(self.chain.newest()).filter(|it| !it.is_labs())?;
         let old_seat = |mirror| set.seats.iter().find(|seat| seat.0 == mirror);
         let health = |mirror| match old_seat(mirror).map(|seat| pool.whereabouts(seat)) {
@@ -167,8 +180,7 @@ impl Case {
             _ => Health::Unknown,
         };
         let ranking = Ranking::new(self.chain.worker(), pool.nodes());
-        let (members, reason) =
-            ranking.improve(&Vec::from_iter(set.addresses()), self.bytes, health)?;
+        let (members, reason) = ranking.improve(&Vec::from_iter(set.addresses()), bytes, health)?;
         let seat = |&mirror: &Address| pool.seat_of(mirror).or(old_seat(mirror).cloned());
         let seats = members.iter().map(seat).collect::<Option<Vec<_>>>()?;
         (seats.len() >= set.seats.len().min(REPLICATION_FACTOR)).then_some((seats, reason))

@@ -152,6 +152,9 @@ pub struct Load {
     /// Of the left items' IDs.
     #[n(3)]
     pub items_digest: Hash,
+    /// Of the log and the blobs.
+    #[n(4)]
+    pub held: Option<u64>,
 }
 
 /// The part of a log that can be copied.

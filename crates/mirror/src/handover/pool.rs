@@ -8,6 +8,7 @@ use sealrun_protocol::{
 
 /// It is empty on a lab's own mirror, over which the relay's word has no power.
 pub struct Pool {
+    pub is_labs_own: bool,
     own: Address,
     nodes: Vec<MirrorInfo>,
     /// Of those nodes, in the same order.
@@ -28,7 +29,13 @@ pub enum Whereabouts {
 
 impl Pool {
     pub fn new(own: Address) -> Self {
-        Self { own, nodes: Vec::new(), mirrors: Vec::new(), forgotten: Vec::new() }
+        Self {
+            is_labs_own: false,
+            own,
+            nodes: Vec::new(),
+            mirrors: Vec::new(),
+            forgotten: Vec::new(),
+        }
     }
 
     /// Returns whether it is news.
@@ -39,7 +46,7 @@ impl Pool {
                 self.forgotten.clone_from(nodes);
             }
             LinkEvent::Mirrors(list) if self.nodes != *list => {
-                if list.iter().all(|node| address(node) != Some(self.own)) {
+                if self.is_labs_own || list.iter().all(|node| address(node) != Some(self.own)) {
                     return false;
                 }
                 (self.nodes, self.mirrors) = (list.clone(), list.iter().map(address).collect());

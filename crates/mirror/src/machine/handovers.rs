@@ -20,6 +20,11 @@ use std::time::Duration;
 const CASES: usize = 32;
 
 impl<D: Disk> Mirror<D> {
+    /// A lab runs it, so it is none of the relay's mirrors, whatever the relay lists.
+    pub fn set_labs_own(&mut self) {
+        self.pool.is_labs_own = true;
+    }
+
     pub(super) fn note_pool(&mut self, event: &LinkEvent, now: Now) {
         if self.pool.handle_link(event) || *event == LinkEvent::Up {
             self.look_at_every_log(now.tick);
@@ -172,6 +177,7 @@ impl<D: Disk> Mirror<D> {
             log: self.store.worker(&worker).map_or(0, |log| log.used_bytes()),
             items: self.left.bytes(worker),
             room: self.space.room_for_fill(&self.store, &worker),
+            held: self.held_bytes(worker),
             items_digest: Hash::of(&codec::encode(&self.left.all_ids(worker))),
         }
     }

@@ -91,8 +91,9 @@ impl<D: Disk> Mirror<D> {
     ) -> Result<Reply, Error> {
         let Some(before) = self.store.acceptor(&worker) else { return Ok(Reply::Refused) };
         let (mut acceptor, holding) = (before.clone(), self.holding(worker));
-        let is_in_pool =
-            &|seat: &Seat| self.pool.lists(seat.0) || self.store.index.was_listed(seat.0);
+        let is_in_pool = &|seat: &Seat| {
+            self.pool.lists(seat.0) || !self.pool.is_labs_own && self.store.index.was_listed(seat.0)
+        };
         let asked = Asked { mirror: &self.identity, sender, holding, is_in_pool };
         let reply = acceptor.handle(request, &asked);
         if acceptor != *before {
