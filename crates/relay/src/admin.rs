@@ -6,6 +6,7 @@ use crate::{
     Error,
     node::ask_for_verdict,
     policy::{Institute, Policy, Quota, Rule, token_digest},
+    router::Membership,
     router::RuleCopies,
     store::Store,
 };
@@ -173,10 +174,14 @@ pub fn run(command: Command) -> Result<(), Error> {
         }
         Command::Forget { folder, url } => {
             let (store, url) = (folder.open()?, url.to_string());
-            let known = store.membership().peers.into_iter().find(|known| known.url == url);
-            let mirror = known.map(|known| known.mirror.address());
+            let Membership { peers, rumours, .. } = store.membership();
+            let known = peers.into_iter().map(|known| (known.url, known.mirror.address()));
+            let mut mirrors = Vec::from_iter(known.filter(|it| it.0 == url));
+            if !mirrors.is_empty() {
+                mirrors.extend(rumours.into_iter().flatten().filter(|it| it.0 == url));
+            }
             change(&store, |policy, wall_ms| {
-                policy.forget(url, mirror, wall_ms);
+                policy.forget(url, mirrors.into_iter().map(|it| it.1), wall_ms);
                 Ok(())
             })
         }

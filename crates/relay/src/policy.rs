@@ -47,6 +47,9 @@ pub enum Rule {
         /// The mirror that it had. A new node may take the URL later.
         #[n(1)]
         mirror: Option<Address>,
+        /// Those that other nodes know it by, if some were down while its disk was replaced.
+        #[n(2)]
+        others: Option<Vec<Address>>,
     },
     /// An institute, and its token's digest. The entry's stamp orders it among the others.
     #[n(3)]
@@ -191,13 +194,22 @@ impl Policy {
         peers.into_iter().rev().map(|(_, url)| url)
     }
 
-    /// `mirror` is the node's, if it is still known. A repeat keeps the one that the rule has.
-    pub fn forget(&mut self, url: String, mirror: Option<Address>, wall_ms: u64) {
-        let mirror = match self.entries.get(&Subject::Node(url.clone())).map(|entry| &entry.rule) {
-            Some(Rule::Forget { mirror: gone, .. }) => mirror.or(*gone),
-            _ => mirror,
+    /// `mirrors` are all that the node is still known by. A repeat keeps those that the rule has.
+    pub fn forget(
+        &mut self,
+        url: String,
+        mirrors: impl IntoIterator<Item = Address>,
+        wall_ms: u64,
+    ) {
+        let mut mirrors = mirrors.into_iter();
+        let rule = match (mirrors.next(), self.entries.get(&Subject::Node(url.clone()))) {
+            (None, Some(earlier)) => earlier.rule.clone(),
+            (mirror, _) => {
+                let others = Some(Vec::from_iter(mirrors)).filter(|it| !it.is_empty());
+                Rule::Forget { url, mirror, others }
+            }
         };
-        self.set(Rule::Forget { url, mirror }, wall_ms);
+        self.set(rule, wall_ms);
     }
 
     /// The rule that forgets this node, if it does not name the node's mirror.
@@ -209,12 +221,17 @@ impl Policy {
     /// The entry that would fill in that rule's mirror, and override no later rule.
     pub fn address_forget(&self, url: &str, mirror: Address) -> Option<Entry> {
         let stamp = self.unaddressed_forget(url)?.stamp.saturating_add(1);
-        Some(Entry { stamp, rule: Rule::Forget { url: url.into(), mirror: Some(mirror) } })
+        Some(Entry {
+            stamp,
+            rule: Rule::Forget { url: url.into(), mirror: Some(mirror), others: None },
+        })
     }
 
     pub fn is_forgotten(&self, url: &str, mirror: Option<Address>) -> bool {
         match self.entries.get(&Subject::Node(url.into())).map(|entry| &entry.rule) {
-            Some(Rule::Forget { mirror: gone, .. }) => mirror.is_none() || mirror == *gone,
+            Some(Rule::Forget { mirror: gone, others, .. }) => mirror.is_none_or(|it| {
+                gone.iter().chain(others.iter().flatten()).any(|gone| *gone == it)
+            }),
             _ => false,
         }
     }

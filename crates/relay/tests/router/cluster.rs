@@ -209,7 +209,7 @@ fn a_return_route_dies_with_the_run_of_its_node() {
 fn a_forgotten_node_leaves_every_list_once_it_is_gone_and_its_url_can_be_taken_again() {
     let mut net = Net::new(3);
     let (now, mirror) = (net.now, net.router(0).membership().peers[1].mirror.address());
-    let rule = Rule::Forget { url: url(2), mirror: Some(mirror) };
+    let rule = Rule::Forget { url: url(2), mirror: Some(mirror), others: None };
     net.router(0).handle_rules(vec![Entry { stamp: 1, rule }], now);
     net.run(2 * SECOND);
     assert_eq!(peers(&net, 1).len(), 3);
@@ -234,7 +234,7 @@ fn a_blank_node_takes_no_old_rule_for_proof_that_a_peer_is_gone() {
     let mut net = Net::new(3);
     let forget = |node, stamp| Entry {
         stamp,
-        rule: Rule::Forget { url: url(node), mirror: Some(address(9)) },
+        rule: Rule::Forget { url: url(node), mirror: Some(address(9)), others: None },
     };
     (1..3).for_each(|node| net.nodes[node].frozen = true);
     let (now, settings) = (net.now, Settings::new(url(0), vec![url(1), url(3)]));
@@ -266,7 +266,7 @@ fn a_forget_on_a_blank_node_gets_its_address_unless_a_node_answers_there() {
         let (now, settings) = (net.now, Settings::new(url(1), vec![url(0), url(2)]));
         let blank = Membership { blank_since_ms: Some(now.wall_ms), ..Default::default() };
         net.start(1, settings, blank);
-        let rule = Rule::Forget { url: url(2), mirror: None };
+        let rule = Rule::Forget { url: url(2), mirror: None, others: None };
         net.router(1).handle_rules(vec![Entry { stamp: now.wall_ms, rule }], now);
         net.nodes[0].frozen = false;
         net.run(SECOND);

@@ -349,7 +349,7 @@ impl Cluster {
                     self.elders.insert(info.url.clone(), info.mirror.address());
                 }
                 let version = self.peers.version();
-                self.peers.update(info.clone());
+                self.peers.note_word(info.clone());
                 // Two nodes that join through this one at the same time must learn of each other.
                 if self.peers.version() != version {
                     self.broadcast(&News::Nodes(vec![info]), connections);
@@ -359,6 +359,7 @@ impl Cluster {
                 self.peers.introduce(info);
             }
         }
+        self.peers.drop_former_names(self.mirror.keys.as_ref());
         self.forgetting.note_rules_of(&speaker.url);
         self.review_informed(false, connections);
     }
@@ -544,7 +545,7 @@ impl Cluster {
     }
 
     pub fn review_reach(&mut self, connections: &mut Connections, now: Now) {
-        let known = self.peers.iter().filter(|peer| peer.info.is_some()).count();
+        let known = self.peers.count_known();
         let reached = self.up(connections, now).filter(|peer| peer.has_every_link());
         let (reached, nodes): (Vec<_>, Vec<_>) = reached.map(|it| (it.reaches, it.node)).unzip();
         if self.connectivity.handle_tick(known, &reached, connections.len(), now) {

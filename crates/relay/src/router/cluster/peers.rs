@@ -8,8 +8,11 @@ use crate::{
 };
 use minicbor::{Decode, Encode};
 use sealrun_link::{RelayUrl, redial::backoff};
-use sealrun_protocol::{Now, PublicKeys, Rng, route::Lane};
-use std::{collections::BTreeMap, time::Duration};
+use sealrun_protocol::{Address, Now, PublicKeys, Rng, route::Lane};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// The list of mirrors must fit in one message.
 const MAX_PEERS: usize = 128;
@@ -27,6 +30,9 @@ pub struct Membership {
     /// rules come from a backup, and a URL that they forget may have been taken again since.
     #[n(2)]
     pub blank_since_ms: Option<u64>,
+    /// Other mirrors that a node is said to have had. Only that node can say which is the later.
+    #[n(3)]
+    pub rumours: Option<BTreeSet<(String, Address)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +48,7 @@ pub struct Peers {
     all: BTreeMap<String, Peer>,
     aliases: BTreeMap<String, String>,
     blank_since_ms: Option<u64>,
+    rumours: BTreeSet<(String, Address)>,
     version: u64,
 }
 
@@ -54,6 +61,8 @@ pub struct Peer {
     pub(super) report: Report,
     pub(super) detector: FailureDetector,
     pub(super) throughput: Throughput,
+    /// While it is silent, it counts as a former name of this node.
+    has_own_mirror: bool,
     lanes: [PeerLinks; 2],
 }
 
@@ -70,8 +79,10 @@ impl Peers {
     pub fn new(settings: &Settings, mut membership: Membership) -> Self {
         membership.aliases.retain(|url, _| settings.peers.contains(url));
         let (own, aliases) = (settings.url.clone(), membership.aliases);
-        let blank_since_ms = membership.blank_since_ms;
-        let mut peers = Self { own, all: BTreeMap::new(), aliases, blank_since_ms, version: 0 };
+        let (blank_since_ms, rumours) =
+            (membership.blank_since_ms, membership.rumours.unwrap_or_default());
+        let mut peers =
+            Self { own, all: BTreeMap::new(), aliases, blank_since_ms, rumours, version: 0 };
         membership.peers.into_iter().for_each(|known| peers.introduce(known));
         for url in &settings.peers {
             let name = peers.aliases.get(url).unwrap_or(url).clone();
@@ -85,6 +96,7 @@ impl Peers {
             peers: self.known(),
             aliases: self.aliases.clone(),
             blank_since_ms: self.blank_since_ms,
+            rumours: Some(self.rumours.clone()).filter(|it| !it.is_empty()),
         }
     }
 
@@ -115,7 +127,7 @@ impl Peers {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Peer> {
-        self.all.values()
+        self.by_url().map(|(_, peer)| peer)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
@@ -123,7 +135,7 @@ impl Peers {
     }
 
     pub fn by_url(&self) -> impl Iterator<Item = (&String, &Peer)> {
-        self.all.iter()
+        self.all.iter().filter(|(_, peer)| !peer.has_own_mirror || !peer.connections().is_empty())
     }
 
     /// `None` for this node's own name, a bad one, or one too many.
@@ -143,10 +155,37 @@ impl Peers {
         let unheard = self.all.get(&known.url).is_none_or(|peer| peer.info.is_none());
         if unheard && !self.aliases.contains_key(&known.url) {
             self.update(known);
+        } else if self.get(&known.url).and_then(Peer::mirror).is_some_and(|it| *it != known.mirror)
+        {
+            self.version += u64::from(self.rumours.insert((known.url, known.mirror.address())));
         }
     }
 
-    pub fn update(&mut self, known: NodeInfo) {
+    /// What a node says of itself.
+    pub fn note_word(&mut self, known: NodeInfo) {
+        self.version += self.rumours.extract_if(.., |(url, _)| *url == known.url).count() as u64;
+        self.update(known);
+    }
+
+    /// Drops each silent peer whose mirror has since answered under another URL. One with this node's
+    /// own mirror may be a clone, so it is still dialled.
+    pub fn drop_former_names(&mut self, own: Option<&PublicKeys>) {
+        let linked = self.iter().filter(|peer| !peer.connections().is_empty());
+        let (before, taken) =
+            (self.iter().count(), Vec::from_iter(linked.filter_map(Peer::mirror).cloned()));
+        self.all.retain(|_, peer| {
+            peer.has_own_mirror = own.is_some() && peer.mirror() == own;
+            !peer.connections().is_empty() || peer.mirror().is_none_or(|it| !taken.contains(it))
+        });
+        self.version += before.abs_diff(self.iter().count()) as u64;
+    }
+
+    /// A node that has yet to join knows of the others only by the URLs that it was given.
+    pub fn count_known(&self) -> usize {
+        self.iter().filter(|peer| peer.info.is_some() || self.blank_since_ms.is_some()).count()
+    }
+
+    fn update(&mut self, known: NodeInfo) {
         if known.mirror.sealing.len() != SEALING_KEY_BYTES {
             return;
         }
@@ -159,7 +198,7 @@ impl Peers {
 
     /// A URL that was only given and never answered is left out, so that a typo does not spread.
     pub fn known(&self) -> Vec<NodeInfo> {
-        self.all.values().filter_map(|peer| peer.info.clone()).collect()
+        self.iter().filter_map(|peer| peer.info.clone()).collect()
     }
 
     /// A node that is still running stays, whatever the rules say.

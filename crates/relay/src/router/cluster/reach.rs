@@ -67,9 +67,9 @@ impl Connectivity {
         self.worse_since = (seen != Reach::Best).then(|| self.worse_since.unwrap_or(now.tick));
         self.outreached_since =
             (seen == Reach::Outreached).then(|| self.outreached_since.unwrap_or(now.tick));
-        // A node that is alone against several keeps no parties, and holds no quorum.
+        // One node that is missing holds no quorum. But if this one is alone, so may the others be.
         let [near, far] = [nodes as usize, known.saturating_sub(reached.len())];
-        let is_split = near.min(far) > 1 || near == far;
+        let is_split = far > 1 || near == far;
         self.split_since = is_split.then(|| self.split_since.unwrap_or(now.tick));
         let is_sure = self.worse_since.is_none_or(|since| now.tick >= since + grace);
         let has_changed = is_sure && std::mem::replace(&mut self.reach, seen) != seen;
