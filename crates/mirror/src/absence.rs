@@ -16,12 +16,27 @@ pub struct Absence {
     asked: BTreeSet<Address>,
     /// The last timer that was found late.
     missed: Option<Duration>,
+    /// When the link went down, if it was up before.
+    down_at: Option<Duration>,
+    is_up: bool,
 }
 
 impl Absence {
     /// Says so once for each freeze. `due` is when the mirror should have been woken at the latest.
     pub fn has_thawed(&mut self, due: Duration, now: Duration) -> bool {
         now > due + FROZEN_AFTER && self.missed.replace(due) != Some(due)
+    }
+
+    pub fn handle_down(&mut self, now: Duration) {
+        if std::mem::take(&mut self.is_up) {
+            self.down_at = Some(now);
+        }
+    }
+
+    /// Returns whether the login ends an absence. A quick change of node is none.
+    pub fn handle_up(&mut self, now: Duration) -> bool {
+        self.is_up = true;
+        self.down_at.take().is_none_or(|at| now > at + FROZEN_AFTER)
     }
 
     pub fn handle_return(&mut self, workers: impl IntoIterator<Item = Address>) {

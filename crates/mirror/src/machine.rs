@@ -146,8 +146,11 @@ impl<D: Disk> Mirror<D> {
         self.look_for_freeze(now);
         self.registers.handle_link(event, now);
         match event {
+            LinkEvent::Down(_) => self.absence.handle_down(now.tick),
             LinkEvent::Up => {
-                self.note_return();
+                if self.absence.handle_up(now.tick) {
+                    self.note_return();
+                }
                 self.publish();
             }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,

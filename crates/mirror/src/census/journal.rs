@@ -1,7 +1,7 @@
 //! Whether one journal can bear the loss of any one of its mirrors.
 //!
 //! It can if it has three members or more, each holds it and names the same members, and a quorum
-//! has all of it, small results included. The rest may lag, since a start needs only their votes. Later
+//! has all of it, small results included. The rest need only its policy. Later
 //! commits are on a quorum by themselves, so one check stands until a member restarts or they change.
 
 use super::{
@@ -128,6 +128,10 @@ impl Journal {
         let level = 1 + others().filter(|&&member| self.is_level(member)).count();
         let has_withheld =
             |it| self.end_at(it).is_some_and(|end| Some(end.1) >= self.last_withheld);
+        // It judges left items by its own policy. Only a log with a chain can be brought level.
+        let policy =
+            self.target.filter(|_| self.handovers.set.is_some()).min(Some(self.members.version));
+        let is_current = |it| has_withheld(it) && self.end_at(it) >= policy;
         if self.findings.iter().any(|(_, it)| *it == Finding::Moved) {
             None
         } else if !self.may_rely_on(own) {
@@ -142,7 +146,7 @@ impl Journal {
             Some(Shortage::FewMirrors)
         } else if self.is_restored {
             Some(Shortage::RestoredMirror)
-        } else if level < quorum::size(all.len()) || !others().copied().all(has_withheld) {
+        } else if level < quorum::size(all.len()) || !others().copied().all(is_current) {
             Some(Shortage::Journal)
         } else {
             self.handovers.is_due.then_some(Shortage::RebootedMirror)

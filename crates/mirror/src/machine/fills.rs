@@ -174,10 +174,10 @@ impl<D: Disk> Mirror<D> {
             _ => return None,
         };
         fill.sources = set.addresses().filter(|member| fill.sources.contains(member)).collect();
-        if !set.names(from)
-            || !set.has_majority(|it| fill.sources.contains(&it))
-            || log.is_reclaimed()
-        {
+        // A later term shows that the worker has come back since.
+        let is_reclaimed =
+            log.is_reclaimed() && (set.names(own) || Some(fill.last.term) <= log.retired_in);
+        if !set.names(from) || !set.has_majority(|it| fill.sources.contains(&it)) || is_reclaimed {
             return None;
         }
         if log.bytes == 0 {

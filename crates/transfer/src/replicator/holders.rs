@@ -212,17 +212,23 @@ impl Replicator {
                 && !self.is_replaceable(blob, mirror)
                 && mirror.lag(now) < (WAIT_PER_PIECE * pieces as u32).min(LONGEST_WAIT)
         };
-        let mut silent = self
+        let silent = self
             .members()
             .filter(|it| !it.copies.contains_key(&blob) && !it.refused.contains(&blob));
-        if silent.any(|it| it.health < written_off || is_worth_waiting_for(it, begun)) {
+        let awaited = Vec::from_iter(
+            silent.filter(|it| it.health < written_off || is_worth_waiting_for(it, begun)),
+        );
+        // One that is down may stay so for long, and has one copy at most.
+        if awaited.iter().any(|it| tracked.is_awaited || it.is_source(now)) {
             return Vec::new();
         }
+        let lacking = lacking.saturating_sub(awaited.len());
         let on_the_way = [self.map.own_node, self.pushes.node_of(blob)];
         // A repair does not come from here.
         let on_the_way = on_the_way.map(|node| node.filter(|_| tracked.is_awaited));
         let mut members = Vec::from_iter(self.members());
         members.retain(|mirror| !mirror.has_all(blob, tracked.item.count));
+        members.retain(|mirror| awaited.iter().all(|it| it.address != mirror.address));
         members.sort_by_cached_key(|mirror| {
             let node = self.map.mirrors.get(&mirror.address).and_then(|&(node, _)| node);
             let held = mirror.pieces_of(blob);

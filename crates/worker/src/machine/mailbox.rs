@@ -173,11 +173,13 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// A client of `user` has these outcomes.
+    /// A client of `user` has these outcomes. It has no byte of a large result yet, which another
+    /// machine may collect.
     pub(super) fn note_received(&mut self, user: Address, jobs: Vec<JobId>) {
         for job in jobs {
             if self.state.job_of(user, &job).is_some()
                 && !self.state.filings.jobs.contains_key(&job)
+                && !self.state.blobs.contains_key(&job)
             {
                 self.mailbox.forget(&job);
             }

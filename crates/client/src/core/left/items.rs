@@ -46,8 +46,8 @@ struct Sent {
     data: Bytes,
     step: Step,
     jobs: Vec<JobId>,
-    /// Each with the set in which it was given.
-    answers: BTreeMap<Address, (Option<SetId>, Answer)>,
+    /// Each with the set in which it was given, and the version of that mirror's policy.
+    answers: BTreeMap<Address, (Option<SetId>, Answer, Version)>,
     /// In this try.
     asked: BTreeSet<Address>,
     tries: u32,
@@ -110,8 +110,8 @@ impl Items {
 
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
         if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
-            let new = (word.set, word.answer);
-            let rank = |&(set, answer): &_| (set, answer == Answer::Kept);
+            let new = (word.set, word.answer, word.version);
+            let rank = |&(set, answer, _): &_| (set, answer == Answer::Kept);
             let known = sent.answers.entry(mirror.address()).or_insert(new);
             *known = std::cmp::max_by_key(*known, new, rank);
         }
@@ -174,7 +174,7 @@ impl Items {
 impl Sent {
     /// A handover passes on only what a majority of one set has kept.
     fn is_kept_by(&self, mirror: &Address, members: &Members) -> bool {
-        self.answers.get(mirror) == Some(&(members.set, Answer::Kept))
+        self.answers.get(mirror).is_some_and(|it| (it.0, it.1) == (members.set, Answer::Kept))
     }
 
     fn result(&self, members: &Members) -> Option<Result<(), NotLeft>> {
@@ -185,10 +185,12 @@ impl Sent {
             return Some(Err(NotLeft::NoPolicy));
         }
         let refusal = |mirror: &Address| match self.answers.get(mirror)?.1 {
+            Answer::Full(limit) => Some(NotLeft::Full(limit)),
+            // Its policy is known to be out of date.
+            _ if self.answers[mirror].2 < members.version => None,
             Answer::NotListed => Some(NotLeft::NotListed),
             Answer::OtherEpoch => Some(NotLeft::OtherEpoch),
             Answer::OtherGrant => Some(NotLeft::OtherGrant),
-            Answer::Full(limit) => Some(NotLeft::Full(limit)),
             Answer::Kept | Answer::Elsewhere => None,
         };
         let why = members.sets.iter().flatten().find_map(refusal)?;

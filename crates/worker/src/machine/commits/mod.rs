@@ -60,6 +60,8 @@ pub struct Batch {
     slips: Vec<Slip>,
     bytes: usize,
     served_bytes: u64,
+    /// It has deposits in place of those that a trim voids, so a full mirror must take it as it did the trim.
+    renews_deposits: bool,
     appended_at: Duration,
     /// What was uncommitted then, itself included.
     in_flight_bytes: usize,
@@ -162,6 +164,7 @@ impl Commits {
     /// A deposit in the open batch serves an old result of this size.
     pub fn note_served(&mut self, bytes: u64) {
         self.open.served_bytes += bytes;
+        self.open.renews_deposits = true;
     }
 
     /// Of the uncommitted batches.
@@ -217,8 +220,9 @@ impl Commits {
 
         let contents =
             (journal.last_seq() + 1, &mut batch.records[..], &*mem::take(&mut batch.slips));
-        let entry::Entry { payload, attachments, keys } =
+        let entry::Entry { payload, mut attachments, keys } =
             entry::encode(contents, waiting, &self.identity, rng)?;
+        attachments.frees |= batch.renews_deposits;
         batch.seq = journal.append_with(&payload, attachments)?;
         batch.appended_at = now.tick;
         self.pending_bytes += batch.bytes;
