@@ -12,7 +12,7 @@ pub(crate) use founding::{SILENT_MIRROR_ADVICE, unheard};
 pub(crate) use rival::ask_for_proof;
 
 use crate::{
-    Result, currency,
+    Gap, Result, currency,
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
@@ -492,16 +492,18 @@ fn become_leader<D: Disk>(
     });
     let is_remembered =
         manifest.quorums().all(|set| meets_every_majority(set, remembers)) && unvouched.is_none();
-    let is_vouched = manifest.unheard.take().iter().flatten().all(is_cleared)
-        && do_awaited_remember
-        && electorate.survivors.is_none()
-        && is_remembered;
+    let is_heard = doubts::unheard(&manifest, mirrors).iter().all(is_cleared);
+    (manifest.unheard, manifest.rebooted) = (None, None);
+    let is_vouched =
+        is_heard && do_awaited_remember && electorate.survivors.is_none() && is_remembered;
     let gap = currency::gap(
         &log.memo,
         manifest.epoch,
         log.last(),
         is_vouched,
-        log.is_new(),
+        // A log of only its founding knows as much as a folder that has never run.
+        log.is_new()
+            || log.last().seq == 1 && ballot.term <= log.last().term + 1 && !log.was_behind(),
         log.went_back(),
     );
     manifest.gap = manifest.gap.max(gap);
@@ -512,8 +514,19 @@ fn become_leader<D: Disk>(
         if !log.is_new() {
             tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
         }
-        // Every commit needed a survivor, and only its reboot speaks against it.
-        let seems_whole = is_remembered && !is_behind && !log.is_new();
+        let saw_no_more = |m: &Member| {
+            let state = mirrors.peers.state(m.address).filter(|it| !has_gone_back(it));
+            state
+                .and_then(|it| it.reclaimed_at)
+                .is_some_and(|end| end <= (log.last().term, log.last().seq))
+        };
+        let is_witnessed = unvouched.is_none()
+            && manifest
+                .quorums()
+                .all(|set| meets_every_majority(set, |m| remembers(m) || saw_no_more(m)));
+        // Every commit needed one of those mirrors, or this machine's memory shows its disk current.
+        let seems_whole =
+            (is_witnessed || gap == Some(Gap::Foreign)) && !is_behind && !log.is_new();
         manifest.follows = seems_whole.then_some(manifest.epoch);
         manifest.epoch = Epoch(mirrors.peers.rng.bytes());
     }

@@ -187,8 +187,8 @@ impl Leader {
         log: &mut Log<D>,
         mirrors: &mut Mirrors,
     ) -> Result<()> {
+        self.note_gap(committed > self.relied_on, log);
         self.relied_on = self.relied_on.max(committed);
-        self.note_gap(log);
         let manifest = log.manifest().cloned().unwrap_or_default();
         if !mirrors.awaits_left(&manifest) {
             self.advance_membership(&manifest, log, mirrors);

@@ -40,6 +40,9 @@ pub(crate) struct Manifest {
     /// Members that have not answered since another rebooted. Only they can rule out a gap.
     #[n(10)]
     pub unheard: Option<Vec<Address>>,
+    /// The members whose reboots that is about, if none of them is known to have been restored.
+    #[n(17)]
+    pub rebooted: Option<Vec<Address>>,
     /// Names the members. Earlier releases wrote none.
     #[n(15)]
     pub set: Option<SetId>,

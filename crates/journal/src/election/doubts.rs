@@ -5,6 +5,7 @@ use crate::{
     manifest::{Manifest, Member},
     mirrors::Mirrors,
 };
+use sealrun_protocol::Address;
 use std::collections::BTreeSet;
 
 /// Every member that is not lost, if one doubts its store. Otherwise those that an earlier doubt
@@ -17,10 +18,18 @@ pub(super) fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
     members().filter(|member| is_in_doubt || manifest.awaits(member)).cloned().collect()
 }
 
+/// The members whose word must rule out that a reboot has hidden a restore, unless the host's has.
+pub(super) fn unheard<'a>(manifest: &'a Manifest, mirrors: &Mirrors) -> &'a [Address] {
+    let is_vouched =
+        |&it: &Address| mirrors.peers.state(it).is_some_and(|it| it.is_vouched.is_some());
+    let is_settled = manifest.rebooted.as_ref().is_some_and(|all| all.iter().all(is_vouched));
+    manifest.unheard.as_deref().filter(|_| !is_settled).unwrap_or_default()
+}
+
 /// What a start still waits for, if it would have a gap for want of these members' word.
 pub(super) fn late_witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Option<String> {
     let is_late = |m: &&Member| {
-        manifest.unheard.iter().flatten().any(|&it| it == m.address)
+        unheard(manifest, mirrors).contains(&m.address)
             && !mirrors.is_lost(m)
             && !mirrors.peers.is_answering(m.address)
     };

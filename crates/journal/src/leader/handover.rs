@@ -31,6 +31,12 @@ impl Leader {
                 next.gap = next.gap.max(is_unvouched.then_some(Gap::Foreign));
                 (self.is_gap_due, self.has_noted_gap, self.loss) = (false, false, None);
                 mirrors.filled.clear();
+                // A newcomer may have said that it holds nothing long before it was filled.
+                for Member { address, .. } in &next.members {
+                    if mirrors.peers.state(*address).is_some_and(|state| !knows(state)) {
+                        mirrors.peers.forget_state(*address);
+                    }
+                }
             }
             self.admitted.clear();
             self.membership.note_change(mirrors.peers.clock.now());

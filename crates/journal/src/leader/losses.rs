@@ -78,10 +78,12 @@ impl Leader {
         }
     }
 
-    pub(super) fn note_gap<D: Disk>(&mut self, log: &mut Log<D>) {
+    pub(super) fn note_gap<D: Disk>(&mut self, has_committed: bool, log: &mut Log<D>) {
         let Some(manifest) = log.manifest().cloned() else { return };
-        // The mirrors may have moved the log by themselves. Nothing commits until that is known.
-        if self.loss.as_ref().is_some_and(|loss| loss.call.is_some() && !loss.searched) {
+        // The mirrors may have moved the log by themselves. Nothing commits until that is known,
+        // not even while a new link hides the loss, unless the members are back.
+        let is_open = |loss: &Loss| !loss.searched && (loss.call.is_some() || !has_committed);
+        if self.loss.as_ref().is_some_and(is_open) {
             return;
         }
         if mem::take(&mut self.is_gap_due) && manifest.gap.is_none() {

@@ -102,8 +102,11 @@ impl Leader {
             || mirrors.left.is_unrecorded
             || mirrors.unread(&manifest).next().is_some();
         let left_doubt = may_lack_left.then(|| mirrors.left_doubt(&manifest)).flatten();
-        if (&awaited, &unheard, left_doubt)
-            == (&manifest.awaited, &manifest.unheard, manifest.left_doubt)
+        let open = || self.doubts.iter().filter(|(_, doubt)| doubt.call.is_some());
+        let are_reboots = unheard.is_some() && open().all(|(_, doubt)| !doubt.is_restored);
+        let rebooted = are_reboots.then(|| open().map(|(&mirror, _)| mirror).collect());
+        if (&awaited, &unheard, &rebooted, left_doubt)
+            == (&manifest.awaited, &manifest.unheard, &manifest.rebooted, manifest.left_doubt)
         {
             return;
         }
@@ -114,7 +117,8 @@ impl Leader {
         };
         let is_too_late = manifest.unheard.iter().flatten().any(has_left);
         let gap = manifest.gap.max(is_too_late.then_some(Gap::Foreign));
-        let next = Manifest { awaited, unheard, left_doubt, gap, ..Manifest::clone(&manifest) };
+        let next =
+            Manifest { awaited, unheard, rebooted, left_doubt, gap, ..Manifest::clone(&manifest) };
         log.append_manifest(self.term(), next);
     }
 

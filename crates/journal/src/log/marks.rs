@@ -68,10 +68,11 @@ impl Marks {
 }
 
 /// Clears the fenced mark, so that this copy of the worker takes over when it next starts.
-/// It also takes back every declaration that a mirror is dead.
-pub fn release(disk: &mut impl Disk) -> Result<()> {
-    if let Some(marks) = Marks::load(disk)?.filter(|marks| marks.fenced || marks.dead.is_some()) {
-        disk.replace(FILE, &Marks { fenced: false, dead: None, ..marks }.encode())?;
-    }
-    Ok(())
+/// It also takes back every declaration that a mirror is dead, and returns those mirrors.
+pub fn release(disk: &mut impl Disk) -> Result<Vec<Address>> {
+    let marks = Marks::load(disk)?.filter(|marks| marks.fenced || marks.dead.is_some());
+    let Some(mut marks) = marks else { return Ok(Vec::new()) };
+    let dead = marks.dead.take().unwrap_or_default();
+    disk.replace(FILE, &Marks { fenced: false, ..marks }.encode())?;
+    Ok(dead)
 }

@@ -175,6 +175,11 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.current &= peer.answered > call);
     }
 
+    /// What it last said counts no longer, and it is asked again.
+    pub fn forget_state(&mut self, address: Address) {
+        self.peers.entry(address).and_modify(|peer| (peer.state, peer.current) = (None, false));
+    }
+
     /// Has every watched mirror that is silent probed at once, however long it has been away.
     pub fn retry_silent(&mut self) {
         self.peers.values_mut().filter(|peer| peer.is_silent()).for_each(Peer::abandon_calls);

@@ -91,9 +91,14 @@ impl Mirrors {
         }
         let mut next = manifest.clone();
         next.members.iter_mut().chain(&mut next.former).for_each(|it| *it = member(&it.seat()));
+        // Only mirrors name boots, and they hand over only once every member that is not lost has answered.
+        let were_all_heard = sets.iter().any(|set| !set.boots.is_empty());
         for Set { id, seats, gap, .. } in sets {
             (next.set, next.unvouched) = (Some(*id), *gap);
             next.settle_on(seats.iter().map(member).collect(), |old| !self.is_gone(old));
+        }
+        if let Some(unheard) = next.unheard.as_mut().filter(|_| were_all_heard) {
+            unheard.retain(|&it| contains(&next.members, it));
         }
         Some(next)
     }

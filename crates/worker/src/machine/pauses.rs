@@ -131,7 +131,7 @@ pub fn reason(pause: &Pause) -> String {
         return format!(
             "the worker's owner, since its journal may have lost spent keys and revocations. Check \
              the grants, and cancel any job that has run, or whose key has, here or on a copy of \
-             this worker. Then run `sealrun worker resume {}`",
+             this worker, or whose cancel was left on a mirror that is lost. Then run `sealrun worker resume {}`",
             pause.id
         );
     }
