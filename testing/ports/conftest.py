@@ -111,6 +111,7 @@ class Laptop:
     def start(self, *args: str, program: str = "SEALRUN_EXE") -> subprocess.Popen[str]:
         env = {
             **os.environ,
+            "LD_PRELOAD": os.environ["WINE_PRELOAD"],
             "SEALRUN_HOME": windows_path(self.folder / "home"),
             "PYTHONPATH": windows_path(os.environ["WINDOWS_PACKAGES"]),
         }

@@ -1,0 +1,15 @@
+# A steady CI
+
+These tests had failed now and then. [Wine's faults](bugs/wine-fails-a-process-now-and-then.md) have their own page. The runs here
+used ddc48bfc's program, at loads of 40 to 115 on 32 cores.
+
+| Test | What was found | What was done |
+|---|---|---|
+| `upload-starts-again-when-a-holder-dies` | Its line is a proxy in Python, which competes for the cores. 18 uploads took 14 to 18 s against a limit of 18, and none sent over 121 MB. | It outranks its neighbours. 18 more took 13 or 14 s. Its limits are unchanged. |
+| `sheet-of-reagents-stalls-a-fleets-worker-for-others` | Its wait of 6 s did not recur. Six runs had 0.8 to 1.8 s. | The same. Six more had 0.5 or 0.6 s. |
+| `revoked-member-blocks-a-guessed-key` | It failed once on [the parked work](parked-work.md), and in none of 1,350 runs here. | Nothing. Its cause is unknown. |
+
+Four have not been traced: the outside load's wait at a home's lock in seed 203513, the one failure of
+`rot_in_every_copy_is_repaired_from_the_others`, F2's "replays caused a journal write", and the set-ups that two scripts retry.
+
+Each script has a session of its own, and Linux can share cores out by session. `nice` alone then does nothing between scripts.
