@@ -67,10 +67,11 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     let home = Home::open(dir)?;
     let old = Client::open_with(home.clone(), Options::default()).await?;
     // A fleet's workers follow its roster, so they need not be within reach.
-    let (mut fleets, mut workers) = (Fleet::joined(&home).await?, old.workers());
-    let in_fleets = Vec::from_iter(fleets.iter().flat_map(Fleet::workers).map(|(_, at)| at));
-    let mut removed = Vec::new();
-    for (saved, is_removed) in old.unnamed_workers() {
+    let (mut fleets, in_fleets) = Fleet::joined(&old).await?;
+    let (mut workers, mut removed) = (old.workers(), Vec::new());
+    let is_dropped = |worker: &mut Worker| fleets.iter().any(|it| it.has_removed(worker.address));
+    let dropped = Vec::from_iter(workers.extract_if(.., is_dropped).map(|worker| (worker, true)));
+    for (saved, is_removed) in old.unnamed_workers().into_iter().chain(dropped) {
         if in_fleets.contains(&saved.address) {
             continue;
         }
@@ -98,6 +99,14 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     let still = "the old identity may still read your results";
     for worker in &workers {
         old.ask_to_confirm(worker.address, ClientMessage::Tasks, still).await?;
+        let fleet = old.fleet_of(worker.address);
+        if fleet.is_some_and(|fleet| fleets.iter().all(|it| it.address() != fleet))
+            && !removed.contains(&worker.address)
+            && !home.is_rotating()
+            && old.is_in_roster_of(worker.address).await
+        {
+            return Err(crate::FleetError::JoinedElsewhere(worker.name.clone()).into());
+        }
     }
     // Going on would report a new key that no worker knows, perhaps to the victim of a theft.
     if let Some(worker) = workers.first()

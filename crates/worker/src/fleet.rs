@@ -12,11 +12,14 @@ use crate::config::own_text;
 use log::Log;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Hash,
+    Address, Hash, Reader,
     fleet::{Entry, Fact, FactId, Head, Kind, Membership, Roster},
     policy::End,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// Empty for all tasks, and `None` for no grant.
 type Tasks = Option<Vec<String>>;
@@ -113,6 +116,16 @@ pub struct Saved {
     older: BTreeMap<Hash, Option<Vec<FactId>>>,
     /// The `fleet` of the settings, and the worker time of the first record that has it so.
     setting: Option<(Option<toml::Value>, u64)>,
+}
+
+/// A job's reader as its request named it, without any [full name](Saved::full_name).
+pub fn as_requested(reader: &Reader) -> Reader {
+    match reader {
+        Reader::Group(full) if let Some((name, _)) = full.rsplit_once('@') => {
+            Reader::Group(name.into())
+        }
+        reader => reader.clone(),
+    }
 }
 
 impl Record {
@@ -246,10 +259,17 @@ impl Saved {
         self.memberships().filter(move |it| it.0 == group).map(|(_, name)| name)
     }
 
-    /// Each group, with the name of one of its members.
-    pub fn memberships(&self) -> impl Iterator<Item = (&str, &str)> {
-        let accounts = self.open_accounts().map(|(_, account)| account);
-        accounts.flat_map(|it| it.groups.iter().map(|group| (&**group, &*it.name)))
+    /// Each group's [full name](Self::full_name), with the name of one of its members.
+    pub fn memberships(&self) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+        self.open_accounts().flat_map(move |(&(fleet, _), it)| {
+            it.groups.iter().map(move |group| (self.full_name(fleet, group), &*it.name))
+        })
+    }
+
+    /// Tells a group from its namesakes in the worker's other fleets, if it has had any.
+    pub fn full_name<'a>(&self, fleet: Address, group: &'a str) -> Cow<'a, str> {
+        let has_moved = self.rosters.keys().any(|&other| other != fleet);
+        if has_moved { format!("{group}@{fleet}").into() } else { group.into() }
     }
 
     /// Each name whose access runs out, and when.

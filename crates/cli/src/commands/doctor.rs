@@ -123,7 +123,12 @@ async fn count_mirrors(link: &Link) -> Result<String> {
 fn worker(client: &Client, worker: &Worker) -> Result<String> {
     let seen = workers::last_seen(worker);
     ensure!(worker.online, "no answer (last seen: {seen}); ask its administrator if it is running");
-    ensure!(worker.allowed, workers::not_allowed(client));
+    if !worker.allowed {
+        let why = workers::not_allowed(client, worker.address);
+        // A member is given the names of all the fleet's workers, even of those that are for others.
+        ensure!(workers::fleet_of(client, worker.address).is_some(), why);
+        return Ok(format!("online, but {why}"));
+    }
     let offset = worker.clock_offset_ms.unwrap_or(0) / 1000;
     Ok(format!("online, with {} tasks; its clock is {offset:+} s from yours", worker.tasks.len()))
 }

@@ -14,7 +14,7 @@ pub async fn add(client: &Client, name: &str, address: Address, format: Format) 
     let name = text::word(name);
     let next = match worker.allowed {
         true => format!("`sealrun tasks {name}` lists its tasks"),
-        false => not_allowed(client),
+        false => not_allowed(client, address),
     };
     format.confirm(&worker, format_args!("added {name}; {next}"))
 }
@@ -63,7 +63,7 @@ pub async fn tasks(client: &Client, name: &str, format: Format) -> Result<()> {
         output::note(format_args!("no answer; this list is from {}", last_seen(&worker)));
     }
     if !worker.allowed {
-        output::note(not_allowed(client));
+        output::note(not_allowed(client, worker.address));
     } else if worker.tasks.is_empty() {
         output::note("it has no tasks for you; its administrator adds them to worker.toml");
     }
@@ -79,7 +79,21 @@ pub fn last_seen(worker: &Worker) -> String {
     }
 }
 
-pub fn not_allowed(client: &Client) -> String {
+/// The name of this home's fleet that has the worker.
+pub fn fleet_of(client: &Client, worker: Address) -> Option<String> {
+    let fleets = sealrun_client::Fleet::all(client.home()).ok()?;
+    let fleet = fleets.iter().find(|fleet| fleet.workers().any(|(_, at)| at == worker))?;
+    Some(text::word(fleet.name()).to_string())
+}
+
+/// A local grant would override a fleet's limits, so its members are not told to ask for one.
+pub fn not_allowed(client: &Client, worker: Address) -> String {
+    if let Some(fleet) = fleet_of(client, worker) {
+        return format!(
+            "you may not run anything there until an administrator of the fleet {fleet} gives you \
+             access; see `sealrun fleet allow`"
+        );
+    }
     format!(
         "you may not run anything there until its administrator runs `sealrun worker allow --dir \
          DIR YOUR-NAME {}`",

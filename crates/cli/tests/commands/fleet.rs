@@ -328,7 +328,7 @@ fn a_new_key_follows_its_user_to_a_worker_that_is_off_and_does_not_escape_a_revo
     lab.copy("bob", "old-bob");
     lab.copy("bob", "sly-bob");
     fs::remove_dir_all(lab.path("sly-bob/fleets")).unwrap();
-    lab.run_as("sly-bob", "rotate-key").exits(1).says("its fleet does not know");
+    lab.run_as("sly-bob", "rotate-key").exits(1).says("a fleet that this home lacks");
 
     worker.kill();
     lab.run("remove lab").exits(0);

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use sealrun_protocol::{
     Address, Now, Rng,
     coordinator::{Answer, Call, Question},
-    fleet::{Kind, Mark, Report},
+    fleet::{Kind, Mark, Offer, Report},
     message::{ClientMessage, WorkerMessage},
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -111,6 +111,32 @@ impl Client {
         if let WorkerMessage::Coordinator(_, answer) = message { Some(*answer) } else { None }
     }
 
+    /// The fleet whose roster the worker followed when it last gave this identity a grant.
+    pub(crate) fn fleet_of(&self, worker: Address) -> Option<Address> {
+        self.state().core.book().worker(worker)?.card.as_ref()?.fleet
+    }
+
+    /// Whether the worker says that its roster has this identity.
+    pub(crate) async fn is_in_roster_of(&self, worker: Address) -> bool {
+        let question = Question::Log(Offer::default());
+        let call = Call { number: Rng::system().u64(), appointment: 0, question };
+        let answer = self.ask(worker, ClientMessage::Coordinator(call.into())).await;
+        let Ok(WorkerMessage::Coordinator(_, answer)) = answer else { return false };
+        matches!(*answer, Answer::Log(page) if page.is_member == Some(true))
+    }
+
+    /// The roster's workers, but for those that now give this identity a grant outside that fleet.
+    pub(crate) async fn followers_of(&self, fleet: &Fleet) -> Vec<Address> {
+        let follows = async |(_, worker): (&str, Address)| {
+            let has_left = self.grant(worker).is_some()
+                && self.briefly(worker, self.query(worker, ClientMessage::Tasks)).await.is_some()
+                && self.grant(worker).is_some()
+                && self.fleet_of(worker) != Some(fleet.address());
+            (!has_left).then_some(worker)
+        };
+        join_all(fleet.workers().map(follows)).await.into_iter().flatten().collect()
+    }
+
     /// Names the workers, tells them of this identity, and saves the cards of those that answer.
     /// Returns those that have not confirmed the roster.
     pub(crate) async fn greet_fleet(&self, fleet: &Fleet) -> Result<Vec<String>> {
@@ -131,7 +157,8 @@ impl Client {
     pub(crate) async fn name_workers(&self, fleet: &Fleet) -> Result<()> {
         let choices = |name: &str| [name.to_owned(), format!("{}.{name}", fleet.name())];
         let workers = Vec::from_iter(fleet.workers().map(|(name, at)| (choices(name), at)));
-        let removed = fleet.roster().parties(Kind::Worker).filter(|(_, it)| !it.is_live());
+        let removed = fleet.roster().parties(Kind::Worker);
+        let removed = removed.filter(|(_, it)| !it.is_live() && it.address().is_some());
         let former = Vec::from_iter(removed.flat_map(|(_, it)| choices(&it.name)));
         self.transact(move |transaction| {
             let mut names = transaction.state().core.book().names().clone();
@@ -156,11 +183,7 @@ impl Client {
         let own = book.worker(worker).and_then(|it| it.card.as_ref()?.fleet).filter(|_| is_off);
         let (Some(own), name) = (own, book.name_of(worker)) else { return Ok(()) };
         drop(state);
-        let has_removed = |fleet: &Fleet| {
-            fleet.address() == own
-                && fleet.roster().name_of(Kind::Worker, worker).is_some()
-                && fleet.workers().all(|(_, at)| at != worker)
-        };
+        let has_removed = |fleet: &Fleet| fleet.address() == own && fleet.has_removed(worker);
         match Fleet::all(self.home())?.iter().any(has_removed) {
             true => Err(PlanError::Removed(name).into()),
             false => Ok(()),

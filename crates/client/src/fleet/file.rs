@@ -59,7 +59,11 @@ impl File {
         match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => codec::decode(&bytes.at(&path)?).map(Some).map_err(|error| {
-                let problem = format!("{error}; delete it, and `sealrun join` the fleet again");
+                let problem = format!(
+                    "{error}; replace it with a backup of any age, or with the same file from another \
+                     machine of this identity. If there is none, move it aside, and ask another \
+                     administrator for `sealrun fleet invite --replace`"
+                );
                 Error::BadFile { path, problem }
             }),
         }
@@ -86,6 +90,6 @@ pub async fn lock_for_edit(home: &Home) -> Result<fs::File> {
     lock.await.expect("taking a lock does not panic")
 }
 
-fn path(home: &Path, fleet: Address) -> PathBuf {
+pub fn path(home: &Path, fleet: Address) -> PathBuf {
     home.join(FOLDER).join(fleet.to_string())
 }

@@ -14,7 +14,7 @@ use sealrun_protocol::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -57,6 +57,17 @@ pub enum FleetError {
     Refused(String, Refusal),
     #[error("the coordinator of the fleet {0} does not answer; run this again once it is running")]
     Silent(String),
+    #[error(
+        "the coordinator of the fleet {0} does not answer; run this again once it is running. Only if \
+         that fleet is gone for good, move {1:?} out of this home, and give up its workers with \
+         `sealrun remove`"
+    )]
+    SilentOrGone(String, PathBuf),
+    #[error(
+        "nothing was changed, since the worker {0} has this identity from a fleet that this home \
+         lacks. Run this on the machine that joined it, or copy that home's folder `fleets` here"
+    )]
+    JoinedElsewhere(String),
     #[error("the fleet's roster could not be read, and nothing was changed: {0}")]
     Unread(String),
     #[error("the change may or may not have been stored, so run the command again: {0}")]
@@ -72,11 +83,13 @@ impl FleetError {
             Self::Edit(EditError::PersonExists(_) | EditError::WorkerExists(_))
             | Self::Exists(_) => "name_taken",
             Self::Edit(_) => "fleet_command",
-            Self::NoFleet(_) | Self::Several(_) => "no_fleet",
+            Self::NoFleet(_) | Self::Several(_) | Self::JoinedElsewhere(_) => "no_fleet",
             Self::NotAdmin(_) | Self::Denied(..) | Self::Refused(..) => "denied",
-            Self::Unread(_) | Self::Unwritten(_) | Self::Silent(_) | Self::NoBackup(..) => {
-                "unreachable"
-            }
+            Self::Unread(_)
+            | Self::Unwritten(_)
+            | Self::Silent(_)
+            | Self::SilentOrGone(..)
+            | Self::NoBackup(..) => "unreachable",
         }
     }
 }
@@ -179,6 +192,11 @@ impl Fleet {
         let first = self.roster().coordinator().filter(|it| it.is_live() && it.address().is_none());
         let all = self.roster().present(Kind::Worker).chain(first.zip(host));
         all.map(|(worker, address)| (&*worker.name, address))
+    }
+
+    pub(crate) fn has_removed(&self, worker: Address) -> bool {
+        self.roster().name_of(Kind::Worker, worker).is_some()
+            && self.workers().all(|(_, at)| at != worker)
     }
 
     /// The address of a worker whose use of its ticket waits for the coordinator.
@@ -284,14 +302,23 @@ impl Fleet {
     }
 
     /// The fleets in which a change of key has something to move.
-    pub(crate) async fn joined(home: &Home) -> Result<Vec<Self>> {
-        let mut fleets = Self::all(home)?;
-        for fleet in &mut fleets {
+    /// Also returns the workers that follow them, and so need not be told.
+    pub(crate) async fn joined(client: &Client) -> Result<(Vec<Self>, Vec<Address>)> {
+        let (home, mut fleets, mut followers) = (client.home(), Vec::new(), Vec::new());
+        for mut fleet in Self::all(home)? {
             fleet.read_patiently(PATIENCE).await?;
-        }
-        fleets.retain(|fleet| fleet.replica.own_entry().is_some());
-        if let Some(fleet) = fleets.iter().find(|fleet| !fleet.is_current()) {
-            return Err(FleetError::Silent(fleet.name().into()).into());
+            if fleet.replica.own_entry().is_none() {
+                continue;
+            }
+            let staying = client.followers_of(&fleet).await;
+            let is_abandoned = staying.is_empty() && fleet.workers().next().is_some();
+            if fleet.is_current() {
+                followers.extend(staying);
+                fleets.push(fleet);
+            } else if !is_abandoned {
+                let path = file::path(home.dir(), fleet.address());
+                return Err(FleetError::SilentOrGone(fleet.name().into(), path).into());
+            }
         }
         // A succession cannot be undone, so the edit that must follow it needs its room first.
         for Self { replica, .. } in &mut fleets {
@@ -301,7 +328,7 @@ impl Fleet {
                 edit.check_room_for_key().map_err(FleetError::from)?;
             }
         }
-        Ok(fleets)
+        Ok((fleets, followers))
     }
 
     /// Hands this identity's place, and its office, to the next. It can be repeated.

@@ -48,7 +48,18 @@ impl<D: Disk> Worker<D> {
     /// Those that the request names, or else its task. `None` for nobody.
     pub(super) fn readers_for(&self, request: &Request) -> Option<Vec<Reader>> {
         let of_task = || Some(&self.config.tasks.get(request.task()?)?.readers);
-        request.readers.as_ref().or_else(of_task).filter(|readers| !readers.is_empty()).cloned()
+        let readers = request.readers.as_ref().or_else(of_task).filter(|it| !it.is_empty())?;
+        Some(readers.iter().map(|reader| self.in_full(reader)).collect())
+    }
+
+    /// A group is that of the present fleet, wherever the worker goes later.
+    fn in_full(&self, reader: &Reader) -> Reader {
+        match (reader, &self.config.fleet) {
+            (Reader::Group(name), Some(membership)) => {
+                Reader::Group(self.state.fleet.full_name(membership.fleet, name).into())
+            }
+            _ => reader.clone(),
+        }
     }
 
     /// A mistyped name would share the job with whoever is given that name later.
@@ -57,7 +68,7 @@ impl<D: Disk> Worker<D> {
         if readers.len() > MAX_NAMED_READERS {
             return Err(format!("a job can name at most {MAX_NAMED_READERS} readers; use a group"));
         }
-        match readers.iter().find(|reader| !self.state.knows(reader)) {
+        match readers.iter().find(|reader| !self.state.knows(&self.in_full(reader))) {
             Some(Reader::Person(name)) => {
                 Err(format!("the worker has no user {name:?} to share it with"))
             }

@@ -36,6 +36,9 @@ pub struct Status {
     pub jobs: usize,
     /// Past their retention, and not collected.
     pub kept: usize,
+    /// Uncollected results whose users lost their grants when the fleet removed the worker.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stranded: Option<usize>,
     /// The whole worker is.
     pub paused: bool,
     pub pauses: Vec<PauseStatus>,
@@ -96,6 +99,7 @@ impl<D: Disk> Worker<D> {
             storing: self.scheduler.storing(),
             slots: self.config.slots,
             jobs: self.state.jobs.len() - self.state.overdue.len(),
+            stranded: Some(self.stranded_results()).filter(|&count| count > 0),
             kept: self.state.overdue.len(),
             paused: self.state.pauses.of_worker().is_some(),
             pauses: self.pauses(),

@@ -48,6 +48,19 @@ pub async fn run(args: Kept, format: Format) -> Result<()> {
     format.print(&rows, || text::outline(&rows))
 }
 
+/// Once the folder has gone, only the worker's mirrors have them, and those would serve nobody.
+pub async fn ensure_none_stranded(dir: &Path) -> Result<()> {
+    // A worker that does not answer cannot retire either.
+    let status = ask(dir, Admin::Status).await.unwrap_or_default();
+    let count = status["stranded"].as_u64().unwrap_or(0);
+    ensure!(
+        count == 0,
+        "not retired: its fleet has removed it, so nobody can collect its uncollected results \
+         (jobs: {count}). Save and remove those with `sealrun worker kept`, and repeat this"
+    );
+    Ok(())
+}
+
 async fn uncollected(dir: &Path) -> Result<Vec<Item>> {
     let (mut rows, mut next) = (Vec::new(), Some(JobId::default()));
     while let Some(from) = next {

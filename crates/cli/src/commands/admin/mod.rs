@@ -72,6 +72,7 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             format.confirm(&json!({ "stopped": true }), done)
         }
         Command::Retire(at) => {
+            kept::ensure_none_stranded(&at.dir).await?;
             sealrun_worker::retire(&at.dir).await?;
             let done = "retired: the mirrors have everything, so the worker's folder can go";
             format.confirm(&json!({ "retired": true }), done)

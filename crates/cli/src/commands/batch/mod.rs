@@ -246,7 +246,7 @@ async fn catalogue(client: &Client, wanted: impl Iterator<Item = (&String, &Stri
     let ask = async |(name, tasks): (&String, HashSet<&str>)| {
         let known = match client.worker_for(name, &Vec::from_iter(tasks)).await {
             Ok(Worker { allowed: true, address, tasks, .. }) => Ok(Known { address, tasks }),
-            Ok(_) => Err(workers::not_allowed(client)),
+            Ok(worker) => Err(workers::not_allowed(client, worker.address)),
             Err(error) => Err(error.to_string()),
         };
         (name.clone(), known)

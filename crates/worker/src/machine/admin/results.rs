@@ -48,6 +48,17 @@ impl<D: Disk> Worker<D> {
         Ok(json!(self.outcome(job, known)?.output.map(|payload| codec::encode(&payload))))
     }
 
+    /// How many uncollected results lost their users when the fleet removed this worker.
+    pub(in crate::machine) fn stranded_results(&self) -> usize {
+        let is_removed =
+            self.config.fleet.as_ref().zip(self.roster()).is_some_and(|(own, roster)| {
+                roster.is_left_out() || roster.party(own.party).is_some_and(|it| !it.is_live())
+            });
+        let jobs = self.state.jobs.iter().take_while(|_| is_removed);
+        jobs.filter(|(job, known)| known.is_uncollected() && self.state.user_of(job).is_none())
+            .count()
+    }
+
     fn is_kept(&self, job: &JobId, known: &Job) -> bool {
         let is_retained = known.phase == Phase::Ended && known.claim != Claim::GivenUp;
         known.is_uncollected() || is_retained && self.state.user_of(job).is_none()

@@ -23,7 +23,8 @@ pub enum Work {
 
 impl Work {
     pub fn of(accepted: &Accepted, tasks: &Tasks) -> Result<Self> {
-        let readers = Some(accepted.readers.clone().unwrap_or_default());
+        let readers =
+            Some(accepted.readers.iter().flatten().map(crate::fleet::as_requested).collect());
         let request = Request { readers, ..codec::decode(&accepted.request.body)? };
         let [given, filled] = canonical(&request, tasks);
         // Under another definition, today's defaults may not be the ones that it ran with.

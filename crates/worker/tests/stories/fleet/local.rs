@@ -274,3 +274,12 @@ fn an_owners_next_identity_owns_the_worker_unless_a_revocation_came_between() {
         assert_eq!(is_owner, !is_revoked);
     }
 }
+
+#[test]
+fn a_member_cannot_change_keys_behind_the_rosters_back() {
+    let (mut bench, _) = fleet();
+    let grant = bench.card(BOB).grant.unwrap();
+    let rotate = ClientMessage::rotate(bench.address(), grant, &bench.users[OTHER], Vec::new());
+    let answer = bench.ask(BOB, rotate);
+    assert!(matches!(&answer[..], [WorkerMessage::Denied(why)] if why.contains("its fleet")));
+}
