@@ -27,7 +27,14 @@ Their writers are named by other bytes of the same digest, so none is ever appen
 - A tool that writes in place can take back the unsynced tail under an open client. Each turn checks the last bytes that the previous one read.
 - An abridged segment keeps its name, and its header says that it is rightly shorter. Any other file that is shorter than its name is damaged.
 - A missing file needs evidence that is younger than itself, since a purge of old files would take a marker too. So manifests carry it. Going by
-  every machine's manifest would refuse work whenever a manifest arrives before its segment, so only a writer that has none of its own does that.
+  every machine's manifest would refuse work whenever a manifest arrives before its segment, so that is done only for segments that no longer have a copy,
+  and by a writer that has no manifest of its own.
+
+## What went wrong
+- A tool lists a folder before it copies, so a rename made it [miss the whole segment](bugs/a-copy-of-a-busy-home-lacks-its-whole-live-segment.md), older jobs
+  and all. Each writer's last two segments now also have a plain copy in `copies`, under a name that stays. It is no hard link, so nothing that is done to it harms the segment.
+- Under Wine, every command failed after the first rename, while the code asked the open file whether it was the one at the new path. Each turn now opens the
+  segment anew, and compares bytes instead.
 
 ## Cost
 Each synced write takes a rename and a third flush. It also changes the folder's stamp, so the next turn lists the folder and looks at each segment's end.
@@ -35,5 +42,5 @@ A copy on which no command ever runs keeps one earlier name for each synchronisa
 
 ## What it cannot do
 - A tool that deletes what the other side lacks, such as `rsync --delete`, restores a backup. No trace of the newer files is left in the home.
-- A tool that runs during a submission may miss the renamed file until its next run.
+- A tool that runs while two whole segments fill can still miss one. The other machine then makes no request until the next run.
 - NFS and SMB were only imitated.

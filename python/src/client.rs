@@ -105,11 +105,12 @@ impl Client {
         let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<_>>>()?;
         self.call_for(limit, |client| async move {
-            let ids = match client.submit_many(specs).await {
+            let (leaves, ids, unsaved) = match client.submit_many(specs).await {
                 Err(ref error @ Error::PartlySent { ref sent, .. }) => {
-                    return Ok((sent.clone(), client.is_late(), Some(error.to_string())));
+                    let (leaves, ids) = sent.iter().map(|(at, id)| (leaves[*at], *id)).unzip();
+                    (leaves, ids, Some(error.to_string()))
                 }
-                ids => ids?,
+                ids => (leaves, ids?, None),
             };
             let mut answered = 0;
             let receipts = async {
@@ -118,7 +119,8 @@ impl Client {
                 let mut left = client.leave_many(&to_leave).await?;
                 while left.next().await.transpose()?.is_some() {}
                 while let Some(id) = ids.get(answered) {
-                    if !leaves[answered] {
+                    // Their worker may be off, which is then why the others were not saved.
+                    if !leaves[answered] && unsaved.is_none() {
                         client.accepted(*id).await?;
                     }
                     answered += 1;
@@ -126,8 +128,8 @@ impl Client {
                 Ok(())
             };
             within(client.time_left(), receipts).await?;
-            let is_late = answered < ids.len();
-            Ok((ids, is_late, None))
+            let is_late = answered < ids.len() || unsaved.is_some() && client.is_late();
+            Ok((ids, is_late, unsaved))
         })
     }
 

@@ -43,9 +43,9 @@ pub enum Error {
     /// `index` counts from 0. Unless it is the cause of [`Self::PartlySent`], no job of the batch was sent.
     #[error("job {} of the batch: {source}", index + 1)]
     Spec { index: usize, source: Box<Error> },
-    /// `sent` is in the order of the batch.
+    /// `sent` has each job by its index in the batch.
     #[error("only {} of the batch's jobs were sent, and those may run: {cause}", sent.len())]
-    PartlySent { sent: Vec<JobId>, cause: Box<Error> },
+    PartlySent { sent: std::collections::BTreeMap<usize, JobId>, cause: Box<Error> },
     #[error("{0:?} names no file; write another job's file as sealrun://WORKER/KEY/PATH")]
     BadFileUrl(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]

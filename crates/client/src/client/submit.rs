@@ -148,7 +148,7 @@ impl Client {
                     Error::Spec { index, source } => Error::Spec { index: wave[index], source },
                     other => other,
                 };
-                match Vec::from_iter(sent.iter().map(|&index: &usize| jobs[index])) {
+                match BTreeMap::from_iter(sent.iter().map(|&index: &usize| (index, jobs[index]))) {
                     sent if sent.is_empty() => error,
                     sent => Error::PartlySent { sent, cause: error.into() },
                 }

@@ -130,9 +130,9 @@ impl Client {
         self.look(|transaction| transaction.past_rows()).await
     }
 
-    /// Differs whenever this home's requests from earlier releases do.
-    pub async fn digest_of_earlier_releases(&self) -> Result<Hash> {
-        self.look(|transaction| transaction.digest_of_earlier_releases()).await
+    /// Differs whenever the requests from other machines, boots or releases do.
+    pub async fn digest_of_others(&self) -> Result<Hash> {
+        self.look(|transaction| transaction.digest_of_others()).await
     }
 
     /// Those of the requests that this home has no record of making.

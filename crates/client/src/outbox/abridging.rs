@@ -3,7 +3,7 @@
 //! A segment keeps its name and all its jobs. So it does not matter which version a tool keeps, or in
 //! what order it copies files. For the same reason a day is an empty file.
 
-use super::{HEADER_BYTES, Locked, Outbox, Segment, index, segment};
+use super::{HEADER_BYTES, Locked, Outbox, Segment, copies, index, segment};
 use crate::{Result, core::Record, error::At};
 use sealrun_protocol::JobId;
 
@@ -48,6 +48,7 @@ impl Locked<'_> {
             // Not every file system on Windows can replace a file that is open.
             drop(old);
             if is_shorter && !scan.is_torn {
+                copies::remove(dir, &name);
                 Segment::abridge(dir, &name, body)?;
                 survey.note_final(&name, segment::Extent::of(dir, &name)?);
                 index::sweep(dir, |segment, _| segment == name.to_string());

@@ -8,6 +8,7 @@
 use super::{
     HEADER_BYTES,
     name::{Content, Name},
+    segment,
 };
 use crate::{Result, error::At};
 use sealrun_storage::{
@@ -33,7 +34,7 @@ struct Listing {
     /// The folder's, from before it was listed.
     stamp: Option<SystemTime>,
     files: BTreeMap<Name, String>,
-    /// Each with the file that begins with all of it.
+    /// Each with the file that has all its jobs.
     outgrown: Vec<(String, String)>,
 }
 
@@ -73,17 +74,6 @@ impl Files {
                 done => return done,
             }
         }
-    }
-
-    /// The name of this open file, if it is still the segment's.
-    pub fn file_of(&self, name: &Name, open: &dyn OpenFile) -> io::Result<Option<String>> {
-        self.refresh()
-            .and_then(|()| {
-                self.with(name, |file| {
-                    Ok(open.is_at(&self.path().join(file))?.then(|| file.into()))
-                })
-            })
-            .or_else(|error| if is_gone(&error) { Ok(None) } else { Err(error) })
     }
 
     pub fn note_rename(&self, name: &Name, file: String) {
@@ -141,7 +131,14 @@ impl Files {
                         // Its readers will say what is wrong with it.
                         bytes => bytes.unwrap_or_default(),
                     };
-                    let outgrown = versions.extract_if(.., |(it, _)| begins_with(&bytes, *it));
+                    let kept = segment::is_abridged(&bytes).then(|| segment::vital_records(&bytes));
+                    let outgrown = versions.extract_if(.., |(content, name)| match &kept {
+                        Some(kept) => self.read(&name.to_string()).is_ok_and(|it| {
+                            begins_with(&it, *content)
+                                && segment::vital_records(&it).is_subset(kept)
+                        }),
+                        None => begins_with(&bytes, *content),
+                    });
                     listing.outgrown.extend(outgrown.map(|(_, it)| (it.to_string(), file.clone())));
                 }
                 let name = if listing.files.contains_key(&plain) { name } else { plain.clone() };

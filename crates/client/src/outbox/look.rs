@@ -1,6 +1,6 @@
 //! Reading the outbox while another process holds it, so that a question joins no queue.
 
-use super::{HEADER_BYTES, Locked, Outbox};
+use super::{HEADER_BYTES, Locked, Outbox, copies};
 use crate::Result;
 use std::{thread::sleep, time::Duration};
 
@@ -12,6 +12,7 @@ const TRIES: usize = 50;
 impl Outbox {
     /// Takes the lock only if it is free. Otherwise the result is only for reading.
     pub fn look(&mut self) -> Result<Locked<'_>> {
+        copies::restore(&self.dir)?;
         let mut view = Locked::new(self);
         loop {
             let contention = view.outbox.contention.clone();
@@ -19,10 +20,8 @@ impl Outbox {
                 Some(is_free) => is_free,
                 None => contention.during(|| view.outbox.until_readable())?,
             };
-            let header = view.outbox.segment.header();
-            if view.follow_roll(&header)? {
-                continue;
-            } else if is_free {
+            let Some(header) = view.header_or_move()? else { continue };
+            if is_free {
                 // On Windows, taking the lock again would wait for this process itself.
                 return view.read_to_end(header?).map(|()| view);
             } else if !view.outbox.orphans.is_empty() || view.outbox.changes()?.is_some() {

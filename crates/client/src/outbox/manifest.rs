@@ -69,11 +69,15 @@ pub fn writers(files: &[String]) -> Vec<Writer> {
 /// The segments that this writer has seen. A new one cannot tell which of the others were this
 /// machine's earlier boots, and so goes by them all.
 pub fn seen(dir: &Files, writer: Writer) -> Lengths {
-    let all = || writers(&dir.names().unwrap_or_default()).into_iter();
-    let manifests = match Manifest::read(dir, writer) {
-        Some(own) => vec![own],
-        None => all().filter_map(|other| Manifest::read(dir, other)).collect(),
-    };
+    Manifest::read(dir, writer).map_or_else(|| seen_by_all(dir), |own| seen_in([own]))
+}
+
+pub fn seen_by_all(dir: &Files) -> Lengths {
+    let writers = writers(&dir.names().unwrap_or_default());
+    seen_in(writers.into_iter().filter_map(|writer| Manifest::read(dir, writer)))
+}
+
+fn seen_in(manifests: impl IntoIterator<Item = Manifest>) -> Lengths {
     let mut lengths = Lengths::new();
     for Manifest { covered, seen, .. } in manifests {
         let covered = covered.into_keys().filter(|it| it.suffix.is_empty()).map(|it| (it, 0));

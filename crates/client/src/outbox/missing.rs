@@ -3,7 +3,7 @@
 //! The home's guards would be blind to its jobs, so no request is made until it is back or `repair`
 //! has given it up. Questions and cancels go on.
 
-use super::{Files, HEADER_BYTES, Locked, Name, Writer, manifest};
+use super::{Files, HEADER_BYTES, Locked, Name, Outbox, Writer, copies, manifest};
 use crate::{Error, Result, error::At};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,22 +12,24 @@ pub type Lengths = BTreeMap<Name, u64>;
 
 impl Locked<'_> {
     pub fn check_complete(&mut self) -> Result<()> {
-        let outbox = &mut *self.outbox;
-        let mut others = present(&outbox.dir)?;
-        others.remove(&outbox.name);
-        if outbox.complete.as_ref() != Some(&others) {
-            if let Some((name, _)) = missing(&outbox.dir, outbox.writer)?.pop_first() {
-                return Err(Error::Incomplete(outbox.dir.path().join(name.to_string())));
-            }
-            outbox.complete = Some(others);
+        let Outbox { dir, writer, .. } = &*self.outbox;
+        if !self.is_complete
+            && let Some((name, _)) = missing(dir, *writer)?.pop_first()
+        {
+            return Err(Error::Incomplete(dir.path().join(name.to_string())));
         }
+        self.is_complete = true;
         Ok(())
     }
 }
 
 /// With how many bytes each is known to lack.
 pub fn missing(dir: &Files, writer: Writer) -> Result<Lengths> {
-    let (mut wanted, present) = (manifest::seen(dir, writer), present(dir)?);
+    let (mut wanted, by_all) = (manifest::seen(dir, writer), manifest::seen_by_all(dir));
+    // Another machine's last segments are often on their way, and their copies cannot be missed.
+    let old = by_all.iter().filter(|it| !copies::is_kept(it.0, |name| by_all.contains_key(name)));
+    old.for_each(|(name, len)| keep_longest(&mut wanted, (name.clone(), *len)));
+    let present = present(dir)?;
     // A writer skips no number.
     let mut last = BTreeMap::new();
     for name in present.keys() {

@@ -8,6 +8,7 @@
 
 mod abridging;
 mod contention;
+mod copies;
 mod files;
 mod history;
 mod index;
@@ -69,8 +70,6 @@ pub struct Outbox {
     has_gap: bool,
     /// The records of a segment that was [`replaced`], until the present one has them too.
     orphans: Vec<Record>,
-    /// The other segments, when none was last found [`missing`].
-    complete: Option<missing::Lengths>,
     contention: Arc<Contention>,
 }
 
@@ -91,6 +90,7 @@ pub struct Locked<'a> {
     pub large: Large,
     changes: Option<Changes>,
     is_history_checked: bool,
+    is_complete: bool,
 }
 
 impl Outbox {
@@ -106,6 +106,7 @@ impl Outbox {
         let dir = Files::new(dir);
         let writer = Writer::of(&dir)?;
         spares::adopt(&dir)?;
+        copies::restore(&dir).and_then(|()| copies::tidy(&dir))?;
         let name = begin(&dir, writer, &contention)?;
         let (segment, jobs) = (Segment::edit(&dir, &name)?, HashSet::new());
         Ok(Self {
@@ -122,7 +123,6 @@ impl Outbox {
             parked: None,
             has_gap: false,
             orphans: Vec::new(),
-            complete: None,
             read: None,
             contention,
         })
@@ -130,6 +130,7 @@ impl Outbox {
 
     /// Returns `None` only if `wait` is false and another process has the lock.
     pub fn lock(&mut self, wait: bool) -> Result<Option<Locked<'_>>> {
+        copies::restore(&self.dir)?;
         let mut locked = Locked::new(self);
         Ok(locked.hold(wait)?.then_some(locked))
     }
@@ -169,7 +170,7 @@ impl Outbox {
             (Segment::edit(&self.dir, &name)?, Standby::open(&self.dir, writer)?);
         self.survey = Survey::new(self.dir.clone(), writer);
         (self.name, self.writer, self.len, self.history) = (name, writer, HEADER_BYTES, None);
-        (self.parked, self.complete, self.read, self.has_gap) = (None, None, None, true);
+        (self.parked, self.read, self.has_gap) = (None, None, true);
         self.jobs.clear();
         Ok(())
     }
@@ -192,6 +193,7 @@ impl<'a> Locked<'a> {
             large: Large::new(),
             changes: None,
             is_history_checked: false,
+            is_complete: false,
         }
     }
 
@@ -204,8 +206,7 @@ impl<'a> Locked<'a> {
                 }
                 self.outbox.contention.clone().during(|| self.outbox.lock_segment(true))?;
             }
-            let header = self.outbox.segment.header();
-            if !self.follow_roll(&header)? {
+            if let Some(header) = self.header_or_move()? {
                 return self.read_to_end(header?).map(|()| true);
             }
         }
@@ -223,16 +224,25 @@ impl<'a> Locked<'a> {
         Ok(())
     }
 
-    /// Moves to another segment, if one has taken over.
-    fn follow_roll(&mut self, header: &Result<Header>) -> Result<bool> {
+    /// The header, unless another segment has taken over. It then moves to that.
+    fn header_or_move(&mut self) -> Result<Option<Result<Header>>> {
+        let is_same = self.outbox.reopen()?;
+        // In this order, since a roll closes the header before it makes the successor.
+        let is_overtaken = self.outbox.successor().is_ok_and(|it| it.is_some());
+        let header = self.outbox.segment.header();
         // A segment that was repaired has been replaced too, whatever its header says.
-        if header.as_ref().is_ok_and(|header| !header.closed) {
-            return self.follow_replacement();
+        if !header.as_ref().is_ok_and(|header| !header.closed)
+            && let Some(name) = self.outbox.successor()?
+        {
+            let is_next = is_same && name == self.outbox.name.next();
+            self.finish_segment(header.ok().filter(|_| is_next));
+            return self.outbox.move_to(name, self.outbox.writer).map(|()| None);
         }
-        let Some(name) = self.outbox.successor()? else { return self.follow_replacement() };
-        let is_next = name == self.outbox.name.next();
-        self.finish_segment(header.as_ref().ok().copied().filter(|_| is_next));
-        self.outbox.move_to(name, self.outbox.writer).map(|()| true)
+        if is_same && !is_overtaken {
+            Ok(Some(header))
+        } else {
+            self.follow_replacement().map(|()| None)
+        }
     }
 
     /// Whether the newest segment has the job. A job's first record there must say what it is.
@@ -284,7 +294,7 @@ impl<'a> Locked<'a> {
         note_roll()?;
         Segment::create(dir, &name.next(), carried)?;
         // Now it also says that there is a successor, whose loss would otherwise leave no trace.
-        let _ = note_roll();
+        let _ = note_roll().and_then(|()| copies::tidy(dir));
         index::Index::of(dir, name, None).map(drop)
     }
 
@@ -312,12 +322,12 @@ impl<'a> Locked<'a> {
         Ok(())
     }
 
-    /// Differs whenever the segments of earlier releases do, as when another machine's arrive.
-    pub fn digest_of_earlier_releases(&self) -> Result<Hash> {
-        let dir = &*self.outbox.dir;
-        let names = dir.segments()?.into_iter().filter(|name| name.writer.is_none());
+    /// Differs for each writer, and whenever another's segments do, as when those arrive.
+    pub fn digest_of_others(&self) -> Result<Hash> {
+        let Outbox { dir, writer, .. } = &*self.outbox;
+        let names = dir.segments()?.into_iter().filter(|name| !name.is_by(*writer));
         let lines = names.map(|name| Ok(format!("{name} {}\n", Extent::of(dir, &name)?)));
-        Ok(Hash::of(lines.collect::<Result<String>>()?.as_bytes()))
+        Ok(Hash::of(format!("{writer}\n{}", lines.collect::<Result<String>>()?).as_bytes()))
     }
 
     pub fn parked(&mut self) -> Result<Arc<[Parked]>> {
@@ -339,10 +349,9 @@ impl<'a> Locked<'a> {
 
     /// Reads the end of a segment that is closed, if that is all that this process has missed.
     fn finish_segment(&mut self, header: Option<Header>) {
-        let Outbox { segment, len, dir, name, .. } = &*self.outbox;
-        let is_same = || dir.file_of(name, &*segment.file).is_ok_and(|it| it.is_some());
+        let Outbox { segment, len, .. } = &*self.outbox;
         match header.and_then(|header| segment.scan(*len, header).ok()) {
-            Some(scan) if !scan.is_torn && is_same() => {
+            Some(scan) if !scan.is_torn => {
                 self.news.extend(scan.records.into_iter().map(|(_, record)| record));
             }
             _ => self.has_gap = true,

@@ -1,7 +1,7 @@
 //! Makes a damaged outbox usable again.
 
 use super::{
-    Files, HEADER_BYTES, Header, Name, Segment, Writer, index,
+    Files, HEADER_BYTES, Header, Name, Segment, Writer, copies, index,
     locks::{Locks, Standby},
     manifest, missing, newest,
 };
@@ -20,6 +20,7 @@ pub fn repair(dir: Arc<dyn Folder>) -> Result<u64> {
     let writer = Writer::of(dir)?;
     let (locks, standby) = (Locks::open(dir, writer, false)?, Standby::open(dir, writer)?);
     locks.take(&standby, true)?;
+    copies::restore(dir)?;
     for (name, lost) in missing::missing(dir, writer)? {
         Segment::create(dir, &repaired(&name, &[]), &[])?;
         all_lost += lost;

@@ -1,33 +1,32 @@
 //! A tool that synchronises or restores a home puts other files in place of those that a process has
 //! open. What the process then wrote to its own would be seen by nobody, and so stop no second run.
 
-use super::{HEADER_BYTES, Locked, Outbox, Writer, begin};
+use super::{HEADER_BYTES, Locked, Outbox, Segment, Writer, begin};
 use crate::{Error, Result, core::Record};
 use sealrun_protocol::{Hash, codec};
-use std::collections::HashSet;
+use sealrun_storage::os::lacks_descriptors;
+use std::{collections::HashSet, io::ErrorKind};
 
 impl Outbox {
+    /// Opens the segment under its present name. False if that file lacks what this process has read.
     /// If descriptors are too short to tell, the file that is open serves.
-    fn is_replaced(&mut self) -> bool {
-        match self.dir.file_of(&self.name, &*self.segment.file) {
-            Ok(Some(file)) => self.segment.note_name(&file),
-            Ok(None) => return true,
-            Err(_) => {}
+    pub(super) fn reopen(&mut self) -> Result<bool> {
+        match self.dir.segments().and_then(|_| Segment::edit(&self.dir, &self.name)) {
+            Ok(new) if self.read.is_some_and(|read| !new.begins_with(read)) => return Ok(false),
+            Ok(new) => self.segment = new,
+            Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
+                return Ok(false);
+            }
+            Err(Error::Io { cause, .. }) if lacks_descriptors(&cause) => {}
+            Err(error) => return Err(error),
         }
-        // A roll closes the header before it makes the successor.
-        let is_overtaken = self.successor().is_ok_and(|it| it.is_some())
-            && self.segment.header().is_ok_and(|header| !header.closed);
-        // A tool that writes in place can take back what was not synced.
-        is_overtaken || self.read.is_some_and(|read| !self.segment.begins_with(read))
+        Ok(true)
     }
 }
 
 impl Locked<'_> {
-    /// Moves to the newest segment, if this one has been replaced.
-    pub(super) fn follow_replacement(&mut self) -> Result<bool> {
-        if !self.outbox.is_replaced() {
-            return Ok(false);
-        }
+    /// Moves to the newest segment, with the records of the one that was replaced.
+    pub(super) fn follow_replacement(&mut self) -> Result<()> {
         let Outbox { segment, dir, contention, .. } = &*self.outbox;
         let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
         if dir.segments()?.is_empty() {
@@ -39,7 +38,7 @@ impl Locked<'_> {
         let records = records.into_iter().map(|(_, record)| record);
         self.outbox.orphans.extend(records.filter(|record| record.job().is_some()));
         self.has_gap = true;
-        Ok(true)
+        Ok(())
     }
 
     /// Adds what only the replaced file had. The new one has just been read, under its lock.

@@ -17,7 +17,7 @@ use sealrun_storage::{
     folder::{Access::Cached, OpenFile},
     frames,
 };
-use std::{fmt, io, ops::Range, path::PathBuf};
+use std::{collections::HashSet, fmt, io, ops::Range, path::PathBuf};
 
 pub const HEADER_BYTES: u64 = 21;
 const MAGIC: &[u8; 7] = b"sealbox";
@@ -262,6 +262,18 @@ impl fmt::Display for Extent {
 
 fn encode_header(synced: u64, state: u8) -> Vec<u8> {
     checksum::append([MAGIC, &[VERSION][..], &synced.to_le_bytes(), &[state]].concat(), crc32_le)
+}
+
+pub fn is_abridged(file: &[u8]) -> bool {
+    file.get(16) == Some(&ABRIDGED)
+}
+
+/// Those that abridging leaves as they are.
+pub fn vital_records(file: &[u8]) -> HashSet<&[u8]> {
+    let records =
+        frames::intact_prefix(file.get(HEADER_BYTES as usize..).unwrap_or_default(), unframe);
+    let is_vital = |body: &&[u8]| codec::decode(body).ok().as_ref().is_none_or(Record::is_vital);
+    records.map(|(_, body)| body).filter(is_vital).collect()
 }
 
 /// Whether these bytes are nothing but sound records.

@@ -1,7 +1,7 @@
 //! Makes what was appended safe from a loss of power, and from a tool that copies the home.
 
 use super::{
-    Outbox, Segment,
+    Extent, Outbox, Segment,
     name::Content,
     segment::{self, Header},
 };
@@ -34,19 +34,26 @@ impl Outbox {
         self.note_settled(earlier, synced);
         segment.set_header(Header { synced, closed: true })?;
         segment.sync()?;
-        if added.is_empty() { Ok(()) } else { self.rename(named.extended(&added)) }
+        if added.is_empty() {
+            return Ok(());
+        }
+        self.rename(named.extended(&added)).map(|()| self.extend_copy(named.len..synced))
     }
 
     fn rename(&mut self, content: Content) -> Result<()> {
         let Self { dir, name, segment, .. } = self;
         let (old, new) = (segment.file_name(), format!("{name}{content}"));
-        let is_at = |file: &str| {
-            segment.file.is_at(&dir.path().join(file)).unwrap_or_else(|it| lacks_descriptors(&it))
+        let extent = Extent::up_to(&*segment.file, content.len).at(&segment.path)?;
+        let is_in = |file: &str| match dir.open(file) {
+            Ok(file) => Extent::up_to(&*file, content.len).is_ok_and(|it| it == extent),
+            Err(error) => lacks_descriptors(&error),
         };
-        if is_at(&old) && dir.rename(&old, &new).is_ok() && is_at(&new) {
+        if is_in(&old) && dir.rename(&old, &new).is_ok() && is_in(&new) {
             // The records are durable under either name, and can no longer be taken back.
             let _ = dir.sync_names();
             segment.note_name(&new);
+            // Under Wine, a file that was open during its rename cannot tell its size.
+            dir.edit(&new).into_iter().for_each(|file| segment.file = file);
         } else {
             // A tool has replaced the file during this turn, or holds it, as one can on Windows.
             let copied = dir.replace(&new, &segment.bytes(0..content.len)?);

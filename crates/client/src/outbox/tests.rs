@@ -89,6 +89,7 @@ fn a_tail_torn_at_any_byte_heals() {
     for cut in 0..tail.len() {
         for padding in [0, 64] {
             fs::rename(segment_path(dir.path(), 1), &path).unwrap();
+            fs::remove_dir_all(dir.path().join("copies")).unwrap();
             fs::write(&path, [&before, &tail[..cut], &vec![0; padding]].concat()).unwrap();
             lock(&mut Outbox::open(dir.path(), Default::default()).unwrap())
                 .append(&[request(3)])

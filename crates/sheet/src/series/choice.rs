@@ -154,7 +154,7 @@ impl Overlap {
             more => format!("row {first} and {more} more"),
         };
         if self.is_imported() {
-            return format!("{rows}, under an earlier release");
+            return format!("{rows}, under an earlier release or on another machine");
         }
         let Run { path, wall_ms, .. } = &self.run;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*wall_ms));

@@ -57,7 +57,7 @@ pub struct Series {
 
 impl Series {
     /// Whether [`Series::import`] must come first. `requests` is the home's
-    /// [`sealrun_client::Client::digest_of_earlier_releases`].
+    /// [`sealrun_client::Client::digest_of_others`].
     pub fn lacks_runs(home: &dyn Folder, requests: Hash) -> Result<bool> {
         Ok(!Runs::of(home).has_imported(requests)?)
     }

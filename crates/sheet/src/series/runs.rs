@@ -19,6 +19,7 @@ use sealrun_storage::folder::{Folder, unless_missing};
 pub const IMPORTED: u64 = 0;
 
 pub const FOLDER: &str = "sheets-2";
+const IMPORT_MARK: &str = ".imported";
 
 pub struct Runs(Arc<dyn Folder>);
 
@@ -130,6 +131,9 @@ impl Runs {
     }
 
     pub fn note_import(&self, requests: Hash) -> Result<()> {
+        let older =
+            self.0.names().unwrap_or_default().into_iter().filter(|it| it.ends_with(IMPORT_MARK));
+        older.for_each(|mark| _ = self.0.remove(&mark));
         self.write(&import_mark(requests), &[])
     }
 
@@ -165,7 +169,7 @@ impl fmt::Display for File {
 }
 
 fn import_mark(requests: Hash) -> String {
-    format!("{requests}.imported")
+    format!("{requests}{IMPORT_MARK}")
 }
 
 impl Run {

@@ -326,7 +326,7 @@ impl Batch {
     ) -> Result<Series> {
         let home = &*RealFolder::at(client.home().dir());
         if self.has_keyless_rows
-            && let requests = client.digest_of_earlier_releases().await?
+            && let requests = client.digest_of_others().await?
             && Series::lacks_runs(home, requests)?
         {
             Series::import(home, requests, client.past_rows().await?)?;

@@ -121,9 +121,10 @@ impl<'a> Transaction<'a> {
         self.save_and_apply(records)
     }
 
-    /// Differs whenever the requests of earlier releases do.
-    pub fn digest_of_earlier_releases(&self) -> Result<Hash> {
-        self.outbox.digest_of_earlier_releases()
+    /// Differs whenever the requests of other writers do.
+    pub fn digest_of_others(&mut self) -> Result<Hash> {
+        self.outbox.check_complete()?;
+        self.outbox.digest_of_others()
     }
 
     fn save_and_apply(&mut self, records: Vec<Record>) -> Result<()> {
@@ -164,6 +165,7 @@ impl<'a> Transaction<'a> {
     /// Withdraws "it never will" from a job whose key this home has also given to another worker.
     pub fn look_elsewhere(&mut self, job: &mut Job) -> Result<()> {
         let Some(key) = job.key.as_ref().filter(|_| job.frees_key()) else { return Ok(()) };
+        self.check_complete()?;
         self.recall_elsewhere(key)?;
         let state = self.state();
         let other = state.core.book().consumer_elsewhere(job.worker_address, key);

@@ -219,6 +219,7 @@ fn a_shorter_copy_of_a_segment_takes_back_no_request() -> Result<(), Violation> 
                 ));
             }
             copies.iter().for_each(|(bytes, name)| folder.replace(name, bytes).unwrap());
+            folder.child("copies").remove_all().unwrap();
             if dice.percent(30) {
                 disk = disk.copy();
             }
@@ -276,6 +277,8 @@ fn a_home_that_lacks_a_segment_makes_no_request_until_it_is_back_or_given_up()
         let name =
             dice.any(folder.names().unwrap().into_iter().filter(|it| it.contains('@'))).unwrap();
         let bytes = folder.read(&name).unwrap();
+        let copies = folder.child("copies");
+        copies.remove_all().and_then(|()| copies.sync_names()).unwrap();
         folder.remove(&name).and_then(|()| folder.sync_names()).unwrap();
         for _ in 0..30 {
             assert!(matches!(command(&mut dice), Err(Error::Incomplete(_))), "seed {seed}");
@@ -285,6 +288,38 @@ fn a_home_that_lacks_a_segment_makes_no_request_until_it_is_back_or_given_up()
             _ => assert!(repair(folder).unwrap() > 0),
         }
         (0..10).for_each(|_| command(&mut dice).unwrap());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tool_that_misses_a_renamed_segment_brings_its_jobs_or_stops_the_home() -> Result<(), Violation>
+{
+    for seed in 0..48 {
+        let (mut story, mut dice) = (Story::settled(seed)?, Dice::new(seed));
+        let (disk, user) =
+            (story.world.clients[0].disk.copy(), story.world.clients[0].user.clone());
+        let (now, laptop) = (story.world.clock(crate::world::Who::Client(0)), disk.copy());
+        let [mut busy, mut other] =
+            [&disk, &laptop].map(|it| Program::start(it, &user, dice.rng()));
+        other.turn(now, |_| Ok(())).unwrap();
+        let mut work =
+            |count| Vec::from_iter((0..count).map(|_| submit(&mut busy, &mut story, now).unwrap()));
+        let jobs = work(1 + dice.below(9));
+        let folders = |disk| [outbox(disk), outbox(disk).child("copies")];
+        let listed = folders(&disk).map(|it| (it.names().unwrap(), it));
+        let meanwhile = work(if seed % 2 == 0 { 1 } else { dice.below(40) }).len();
+        for ((names, from), to) in listed.into_iter().zip(folders(&laptop)) {
+            for name in names {
+                from.read(&name).iter().for_each(|bytes| to.replace(&name, bytes).unwrap());
+            }
+        }
+        match other
+            .turn(now, |it| it.check_complete().and_then(|()| check(it, &jobs, &BTreeSet::new())))
+        {
+            Err(Error::Incomplete(_)) if meanwhile > 1 => {}
+            checked => checked.unwrap(),
+        }
     }
     Ok(())
 }
