@@ -101,6 +101,8 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
         import(&last, &chosen, mode, leaves_kept).map_err(explain)?;
     }
     bring_unnamed(dir, &chosen, worker, !exists)?;
+    // Output can then be set aside with no new inode.
+    let _ = folders::make_dir(&Folders::at(chosen.clone()).left());
     if chosen != last {
         let path = chosen.strip_prefix(dir).unwrap_or(&chosen);
         replace_file(&dir.join(POINTER), path.as_os_str().as_bytes())?;

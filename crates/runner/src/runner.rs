@@ -150,15 +150,10 @@ impl Runner {
         self.0.folders.inputs(job)
     }
 
-    /// Where output must be set aside if no rename can take it into the worker's folder, which is
-    /// `dir`. That may have been renamed, and systemd mounts each of a service's folders by itself.
-    pub fn own_place_to_keep(&self, dir: &Path) -> Option<PathBuf> {
-        let folders = &self.0.folders;
-        let is_mounted = |it: &Path| os::is_mount_point(it).unwrap_or(true);
-        let is_apart = !dir.exists()
-            || is_mounted(&folders.name)
-            || !folders.name.starts_with(dir) && is_mounted(dir);
-        is_apart.then(|| folders.left())
+    /// Where output is set aside, out of the reach of a restore of the worker's folder. `None` if the
+    /// run folder has gone.
+    pub fn place_to_keep(&self) -> Option<PathBuf> {
+        self.0.folders.name.exists().then(|| self.0.folders.left())
     }
 
     /// Up to `max` bytes of the log of a running job, or of one whose output is a folder.

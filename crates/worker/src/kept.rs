@@ -1,4 +1,4 @@
-//! Output that could not be delivered. It stays in the worker's folder until its owner removes it.
+//! Output that could not be delivered. It stays on the worker's disk until its owner removes it.
 
 use sealrun_protocol::{JobId, job::Payload};
 use std::{
@@ -13,7 +13,7 @@ pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const FOLDER: &str = "kept";
 /// Where earlier versions put output that passed `max_output`.
 const OLD_FOLDER: &str = "oversize";
-/// Where, in its run folder, the runner leaves the scratch files of a task that consumes something.
+/// Where, in its run folder, the runner keeps output, and the scratch files of a task that consumes something.
 const SCRATCH_FOLDER: &str = "left";
 
 /// One job's folder, with its `stdout`, `stderr` and `out/`.

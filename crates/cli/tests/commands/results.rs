@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 use crate::harness::{Lab, eventually};
 
 fn kept(lab: &Lab, job: &serde_json::Value) -> PathBuf {
-    lab.path("lab/kept").join(job["job"].as_str().unwrap())
+    lab.path("lab.jobs/left").join(job["job"].as_str().unwrap())
 }
 
 fn note(job: &serde_json::Value) -> &str {

@@ -174,11 +174,8 @@ impl Outputs {
 impl Folders {
     fn output(&self, job: JobId, folder: Option<PathBuf>) -> JobOutput {
         let usual = kept::path(&self.dir, job);
-        // An earlier run may have set it aside already.
-        let keep_in = self
-            .runner
-            .own_place_to_keep(&self.dir)
-            .filter(|_| folder.is_some() || !usual.exists());
+        // An earlier release may have set it aside in the worker's folder.
+        let keep_in = self.runner.place_to_keep().filter(|_| folder.is_some() || !usual.exists());
         let aside = keep_in.map_or(usual, |place| place.join(job.to_string()));
         JobOutput::new(self.store.shelf().clone(), job, folder, aside)
     }
