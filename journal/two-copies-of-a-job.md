@@ -4,7 +4,7 @@
 source win, but only with a handover. So three ordinary moves delivered the older copy and abandoned the whole one.
 
 **Decision.** One function, in `crates/runner/src/copies.rs`, decides for both. The copy that matches a handover's fingerprint wins. Otherwise the one
-with the newest file wins, and then the larger. The loser goes to `worker kept`, unless it stays in a folder that a worker still has.
+with the newest file or shim's stamp wins, and then the larger. The loser goes to `worker kept`, unless it is no larger and stays in a folder that a worker still has.
 
 | Option | Why not |
 |---|---|

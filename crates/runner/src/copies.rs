@@ -1,7 +1,8 @@
 //! Bringing output from another run folder, where both may have a copy of it.
 //!
 //! Of two copies of a job, the one that a handover vouches for wins, or else the one that its task
-//! wrote to last. The other goes to `left`, unless it stays in a folder that a worker still has.
+//! or its shim wrote to last. The other goes to `left`, unless it is no larger and stays in a folder
+//! that a worker still has.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use sealrun_protocol::{Hash, JobId};
 
-use crate::folders::{self, Folders, SLOTS, if_present};
+use crate::folders::{self, Folders, SLOTS, STAMP, if_present};
 use crate::handover::Handover;
 use crate::os;
 
@@ -37,8 +38,12 @@ pub type Exits = BTreeMap<JobId, Option<Hash>>;
 struct JobCopy {
     /// Its workspace and its folder, from the run folder, each with its fingerprint.
     parts: Vec<(PathBuf, Hash)>,
-    /// Whether it is vouched for, the time of its newest file, and its bytes.
-    rank: (bool, i64, u64),
+    is_vouched: bool,
+    /// The time of its newest file.
+    newest: i64,
+    /// When its shim last touched it. A task may give its files any times.
+    stamped: i64,
+    bytes: u64,
 }
 
 pub fn exits_in(folders: &Folders) -> io::Result<Exits> {
@@ -60,7 +65,7 @@ impl Transfer<'_> {
             return Ok(());
         }
         let ours = JobCopy::find(self.to, job, vouched)?;
-        let wins = ours.parts.is_empty() || theirs.rank > ours.rank;
+        let wins = ours.parts.is_empty() || theirs.is_later_than(&ours);
         let spare = self.to.kept(job, "copy");
         for (part, _) in ours.parts.iter().filter(|it| wins && !theirs.parts.contains(it)) {
             let within = Transfer { from: self.to, to: self.to, mode: Mode::Move };
@@ -69,7 +74,7 @@ impl Transfer<'_> {
         for found @ (part, _) in &theirs.parts {
             if wins || ours.parts.contains(found) {
                 self.bring(&self.from.full_name(part), &self.to.full_name(part))?;
-            } else if self.mode == Mode::Move {
+            } else if self.mode == Mode::Move || !ours.is_vouched && theirs.bytes > ours.bytes {
                 self.bring(&self.from.full_name(part), &spare)?;
             }
         }
@@ -119,7 +124,8 @@ impl JobCopy {
     fn find(folders: &Folders, job: JobId, vouched: Option<Hash>) -> io::Result<Self> {
         let short = folders::short_name(job);
         let workspaces = folders.slots()?.into_iter().map(|slot| format!("{SLOTS}/{slot}/{short}"));
-        let (mut parts, mut newest, mut bytes) = (Vec::new(), i64::MIN, 0u64);
+        let (mut parts, mut newest, mut stamped, mut bytes) =
+            (Vec::new(), i64::MIN, i64::MIN, 0u64);
         for part in workspaces.chain([format!("left/{short}"), format!("jobs/{job}")]) {
             let path = folders.full_name(part.as_ref());
             if if_present(path.symlink_metadata())?.is_some() {
@@ -127,6 +133,8 @@ impl JobCopy {
                     if entry.bytes() > 0 {
                         newest = newest.max(entry.modified_seconds());
                         bytes = bytes.saturating_add(entry.bytes());
+                    } else if entry.path == Path::new(STAMP) {
+                        stamped = stamped.max(entry.modified_seconds());
                     }
                     Ok(())
                 })?;
@@ -134,7 +142,14 @@ impl JobCopy {
             }
         }
         let is_vouched = parts.last().is_some_and(|(_, it)| Some(*it) == vouched);
-        Ok(Self { parts, rank: (is_vouched, newest, bytes) })
+        Ok(Self { parts, is_vouched, newest, stamped, bytes })
+    }
+
+    /// A salvage removes the stamp, so that alone makes no difference.
+    fn is_later_than(&self, other: &Self) -> bool {
+        let files = |it: &Self| (it.is_vouched, it.newest, it.bytes);
+        let rank = |it: &Self| (it.is_vouched, it.newest.max(it.stamped), it.bytes);
+        files(self) != files(other) && rank(self) > rank(other)
     }
 }
 

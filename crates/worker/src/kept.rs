@@ -10,7 +10,7 @@ use std::{
 };
 
 pub(crate) const BLOBS: &str = "blobs";
-pub(crate) const FOLDER: &str = "kept";
+const FOLDER: &str = "kept";
 /// Where earlier versions put output that passed `max_output`.
 const OLD_FOLDER: &str = "oversize";
 /// Where, in its run folder, the runner keeps output, and the scratch files of a task that consumes something.

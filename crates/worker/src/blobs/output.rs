@@ -338,7 +338,9 @@ impl OutputDisk for JobOutput {
         if let (Some(source), Some(&first), true) = (&source, missing.first(), is_tight) {
             let pinned = source.pinned_bytes(u64::from(first) * CHUNK_BYTES as u64)?;
             let padding = to_seal / PIECE_BYTES as u64 * (SLOT_BYTES - PIECE_BYTES) as u64;
-            self.need_room(pinned.min(to_seal) + padding)?;
+            let doubled =
+                u64::from(first.saturating_sub(self.released(blob, &stored)?)) * CHUNK_BYTES as u64;
+            self.need_room(pinned.min(to_seal) + padding.saturating_sub(doubled))?;
         }
         let listing = source.as_ref().map_or(blob.len, |it| it.manifest.streams()[0].start);
         *self.state() = State { source, open: Some((blob.clone(), stored).into()) };

@@ -7,6 +7,7 @@
 //! | started, and handed back by its supervisor | queued again | as the next row |
 //! | started, and nothing of either | interrupted, with its output so far; `started: null` if nothing shows that it did | the same |
 //! | exited | its true outcome, if its supervisor synced the output; or interrupted, with its exit code and its output as it is now | the same |
+//! | exited, with a small result's hash | its true outcome; as above if the output has changed | the same |
 //! | exited, with a blob | its true outcome; as above if the blob cannot be completed | the same |
 //!
 //! After a gap, a worker that knows that its disk went back ends a job of which it finds nothing as unknown.
@@ -187,6 +188,10 @@ impl<D: Disk> Worker<D> {
         self.scheduler.job_mut(job).sources.clone_from(&outcome.sources);
         if outcome.output.is_some() {
             self.set_stage(job, Stage::Exited(Box::new(outcome)));
+            self.scheduler.job_mut(job).has_files = true;
+            self.salvage(job);
+        } else if outcome.excerpt.is_some() {
+            self.set_stage(job, Stage::Packing(Box::new(outcome)));
             self.scheduler.job_mut(job).has_files = true;
             self.salvage(job);
         } else if self.supervision.id().is_some() && outcome.state != State::Interrupted {

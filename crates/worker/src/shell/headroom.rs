@@ -40,8 +40,6 @@ fn adjust(dir: &Path) -> io::Result<()> {
             .try_for_each(fs::remove_file)
     } else if files_that_fit > 4 * FILES as u64 && !folder.join((FILES - 1).to_string()).exists() {
         sealrun_storage::create_private_dir(&folder)?;
-        // Output can then be set aside with no new inode.
-        sealrun_storage::create_private_dir(&dir.join(crate::kept::FOLDER))?;
         // Random, since some file systems compress.
         let mut noise = vec![0; FILE_BYTES];
         sealrun_protocol::Rng::system().fill(&mut noise);

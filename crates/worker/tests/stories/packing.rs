@@ -14,7 +14,7 @@ use sealrun_worker::{
 use std::{cell::Cell, io, ops::Range, time::Duration};
 
 /// One more than a tight disk holds twice.
-const CHUNKS: u32 = 10;
+const CHUNKS: u32 = 8;
 
 /// A large result, beside a file that cannot be delivered.
 #[derive(Default)]

@@ -57,6 +57,13 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    pub(super) fn use_freed_room(&mut self) {
+        let sealing = self.packers.iter().filter(|(_, it)| matches!(it.state, Packing::Sealing(_)));
+        Vec::from_iter(sealing.map(|(job, _)| *job))
+            .into_iter()
+            .for_each(|job| self.try_again(job));
+    }
+
     fn try_again(&mut self, job: JobId) {
         let Packer { state, failed, given_up, .. } = self.packer(job);
         match state {
@@ -69,6 +76,14 @@ impl<D: Disk> Worker<D> {
                 self.go_on_sealing(job, |_| {})
             }
             _ if failed.is_empty() => {}
+            // The disk may have room for only one chunk, and only the first frees any.
+            Packing::Sealing(_) => {
+                failed.sort_by_key(
+                    |op| if let DiskOp::Seal(chunk) = op { Some(*chunk) } else { None },
+                );
+                let first = failed.remove(0);
+                self.assign(job, first);
+            }
             state => {
                 let failed = mem::take(failed);
                 match (state, *given_up) {
@@ -92,7 +107,11 @@ impl<D: Disk> Worker<D> {
         let packer = self.packer(job);
         packer.failed.push(op);
         if packer.sealing().is_some() {
-            self.go_on_sealing(job, |sealing| sealing.is_tight |= sealrun_storage::is_full(error));
+            self.go_on_sealing(job, |sealing| {
+                if sealrun_storage::is_full(error) {
+                    sealing.handle_full_disk()
+                }
+            });
         }
         // Its user has asked already, while the task ran, and room may never come.
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
@@ -142,6 +161,7 @@ impl<D: Disk> Worker<D> {
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
         (packer.inherited, packer.copied, packer.openings) = (false, 0, 0);
+        packer.borrowed = [0; 2];
         let kept = outcome.kept.or((packer.changes >= MAX_CHANGES).then_some(Kept::LeftOut));
         let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;
@@ -158,7 +178,8 @@ impl<D: Disk> Worker<D> {
 
     fn keep_instead(&mut self, job: JobId) {
         let (state, note, kept) = (State::Cancelled, GIVEN_UP.into(), Some(Kept::GivenUp));
-        let outcome = Outcome { state, note, kept, ..self.outcome_so_far(job).clone() };
+        let outcome =
+            Outcome { state, note, kept, excerpt: None, ..self.outcome_so_far(job).clone() };
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
         self.set_aside(job);
     }

@@ -37,13 +37,13 @@ use crate::{
 use disk::Done;
 use faults::MAX_OPENINGS;
 use notes::{LOST, TOO_LARGE, interrupted, mention_kept};
-use sealing::Sealing;
+use sealing::{Bounds, Sealing};
 use sealrun_archive as archive;
 use sealrun_protocol::{
     BlobId, Hash, JobId, Now, Secret,
     blob::id_of as blob_id,
     codec,
-    job::{Blob, Kept, Outcome, Payload, State},
+    job::{Blob, Excerpt, Kept, Outcome, Part, Payload, State},
     limits::MAX_INLINE_BYTES,
     message::{Progress, WorkerMessage},
 };
@@ -105,7 +105,10 @@ impl<D: Disk> Worker<D> {
                 self.go_on_sealing(job, |_| {});
             }
             Done::Sealed(chunk) => self.go_on_sealing(job, |it| it.handle_sealed(chunk)),
-            Done::Released(end) => self.go_on_sealing(job, |it| it.handle_released(end)),
+            Done::Released(end) => {
+                self.go_on_sealing(job, |it| it.handle_released(end));
+                self.use_freed_room();
+            }
             Done::Changed(chunk) => {
                 tracing::warn!(%job, chunk, "its output is not what it was when the task exited");
                 self.go_on_sealing(job, |it| it.handle_changed(chunk));
@@ -255,14 +258,31 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
         }
+        // A start has found the exit that is recorded below, and this must be the output that it names.
+        if self
+            .outcome_so_far(job)
+            .excerpt
+            .as_ref()
+            .is_some_and(|it| inline.as_ref().is_none_or(|found| digest_of(found) != *it))
+        {
+            self.withhold_success(job)?;
+        }
         if let Some(payload) = inline {
             let outcome = self.with_output(job, survey, payload);
             if outcome.kept.is_none() {
                 return self.finish(job, outcome);
             }
-            self.record_exit(job)?;
+            // No shim can vouch for a folder that has moved, so the record does.
+            let exit = Outcome {
+                state: outcome.state,
+                excerpt: outcome.output.as_ref().map(digest_of),
+                ..self.outcome_so_far(job).clone()
+            };
+            self.record(Record::Exited(job, exit))?;
             self.set_stage(job, Stage::Packing(Box::new(outcome)));
-            self.set_aside(job);
+            let packer = self.packer(job);
+            (packer.exit_recorded, packer.state) = (true, Packing::SettingAside);
+            self.assign_after_commit(job, DiskOp::SetAside);
             return Ok(());
         }
         if len > LARGE_BYTES {
@@ -347,8 +367,9 @@ impl<D: Disk> Worker<D> {
 
     fn go_on_sealing(&mut self, job: JobId, change: impl FnOnce(&mut Sealing)) {
         change(self.packer(job).sealing().expect("only sealing has such disk operations"));
-        let (copied, room) = (self.packer(job).copied, self.room_left().disk);
-        while let Some(op) = self.packer(job).sealing().and_then(|it| it.poll_op(copied, room)) {
+        let sort = usize::from(self.blob(job).len > LARGE_BYTES);
+        let bounds = self.bounds(job, sort);
+        while let Some(op) = self.packer(job).sealing().and_then(|it| it.poll_op(bounds)) {
             let is_release = matches!(op, DiskOp::Release(_));
             // A later start knows only the committed blob, and needs it to make sense of holes.
             match is_release && !mem::replace(&mut self.packer(job).may_have_holes, true) {
@@ -356,20 +377,39 @@ impl<D: Disk> Worker<D> {
                 false => self.assign(job, op),
             }
         }
-        let Packer { state: Packing::Sealing(sealing), failed, is_damaged, .. } = self.packer(job)
+        let Packer { state: Packing::Sealing(sealing), failed, is_damaged, borrowed, .. } =
+            self.packer(job)
         else {
             unreachable!("it is still sealing")
         };
+        if sealing.is_in_place(bounds.room) {
+            borrowed[sort] = sealing.doubled_bytes();
+        } else if bounds.room > 0 {
+            borrowed[sort] = 0;
+        }
         // Each failed operation still counts as under way.
         match (sealing.abandoned, sealing.under_way()) {
             // No quorum will report a piece that this disk has lost. The blob store looks for it.
             (false, 0) if sealing.is_complete() || *is_damaged => self.mirror(job),
+            (false, 0) if borrowed[sort] == 0 => {
+                self.scheduler.job_mut(job).waiting = Some(Obstacle::DiskForResult);
+            }
             (true, under_way) if under_way == failed.len() => {
                 failed.clear();
                 self.abandon_sealing(job);
             }
             _ => {}
         }
+    }
+
+    fn bounds(&mut self, job: JobId, sort: usize) -> Bounds {
+        let (mut room, mut borrowed) = (self.room_left().disk, 0);
+        for (_, other) in self.packers.iter_mut().filter(|(id, _)| **id != job) {
+            room = room.saturating_sub(other.sealing().map_or(0, |it| it.bytes_under_way()));
+            borrowed += other.borrowed[sort];
+        }
+        let Packer { copied, failed, .. } = self.packer(job);
+        Bounds { copied: *copied, room, borrowed, has_failed: !failed.is_empty() }
     }
 
     fn abandon_sealing(&mut self, job: JobId) {
@@ -385,7 +425,11 @@ impl<D: Disk> Worker<D> {
 
     /// The outcome holds all of the output, or the rest has been set aside.
     fn finish(&mut self, job: JobId, outcome: Outcome) -> Result {
+        let had_borrowed = self.packers.get(&job).is_some_and(|it| it.borrowed != [0; 2]);
         self.packers.remove(&job);
+        if had_borrowed {
+            self.use_freed_room();
+        }
         self.end_packed(job, outcome)
     }
 
@@ -445,4 +489,10 @@ impl<D: Disk> Worker<D> {
             .expect("it is exited")
             .clone()
     }
+}
+
+/// Stands for a small result in the record of an exit, which outlasts a deletion of that result.
+fn digest_of(payload: &Payload) -> Box<Excerpt> {
+    let listing = Part::Hashed(payload.size(), Hash::of(&codec::encode(payload)));
+    Excerpt { listing, streams: [None, None] }.into()
 }

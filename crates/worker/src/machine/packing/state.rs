@@ -25,6 +25,8 @@ pub struct Packer {
     pub(super) incomplete: Option<BlobId>,
     /// How many of its blob's first chunks a quorum of the mirrors has.
     pub(super) copied: u32,
+    /// What it holds of the room that is kept for sealing on a tight disk, if its blob is small, and if it is large.
+    pub(super) borrowed: [u64; 2],
     /// The disk has lost a piece of its blob since that was opened.
     pub(super) is_damaged: bool,
     /// How often its blob has been opened.
@@ -69,6 +71,7 @@ impl Packer {
             is_tentative: false,
             incomplete: None,
             copied: 0,
+            borrowed: [0; 2],
             is_damaged: false,
             openings: 0,
             changes: 0,
