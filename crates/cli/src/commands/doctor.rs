@@ -96,14 +96,18 @@ pub fn folder(dir: &Path) -> Result<String> {
 pub async fn relays(config: LinkConfig, identity: Arc<Identity>) -> Vec<Finding> {
     let examine = async |url: &String| {
         let config = LinkConfig { relays: vec![url.clone()], ..config.clone() };
-        let link = Link::connect(config, identity.clone(), None, Lane::Control);
-        let answer = tokio::time::timeout(PATIENCE, count_mirrors(&link)).await;
-        let silent = |_| Err(anyhow!("no answer: something on the way is holding the traffic"));
-        let mut found = finding(&format!("relay {url}"), answer.unwrap_or_else(silent));
+        let mut found = finding(&format!("relay {url}"), gets_in(config, identity.clone()).await);
         found.detail = found.detail.replacen(&format!("{}: ", found.check), "", 1);
         found
     };
     join_all(config.relays.iter().map(examine)).await
+}
+
+pub async fn gets_in(config: LinkConfig, identity: Arc<Identity>) -> Result<String> {
+    let link = Link::connect(config, identity, None, Lane::Control);
+    let answer = tokio::time::timeout(PATIENCE, count_mirrors(&link)).await;
+    answer
+        .unwrap_or_else(|_| Err(anyhow!("no answer: something on the way is holding the traffic")))
 }
 
 async fn count_mirrors(link: &Link) -> Result<String> {

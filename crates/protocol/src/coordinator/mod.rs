@@ -87,6 +87,9 @@ pub struct Batch {
     /// After this, the worker may have refused a request for which it asks to hold a key.
     #[n(8)]
     pub deadline_ms: Option<u64>,
+    /// Of the worker's roster, which shows whether it lacks a change of key or an order.
+    #[n(9)]
+    pub version: Option<u64>,
 }
 
 /// A worker in the sender's roster.

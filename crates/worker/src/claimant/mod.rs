@@ -86,6 +86,8 @@ struct Flight {
     jobs: Vec<JobId>,
     /// `None` while it waits for the commit.
     sent_at: Option<Duration>,
+    /// When to look whether the coordinator has moved, since a host that is off cannot say so.
+    read_at: Option<Duration>,
 }
 
 pub enum Event {
@@ -273,7 +275,7 @@ impl Claimant {
     pub fn handle_committed(&mut self, number: u64, now: Duration) {
         let flight = self.flight.as_mut().filter(|flight| flight.number == number);
         let Some((flight, (appointment, _))) = flight.zip(self.coordinator) else { return };
-        flight.sent_at = Some(now);
+        (flight.sent_at, flight.read_at) = (Some(now), Some(now + SILENCE));
         let call = Call { number, appointment, question: Question::Keys(flight.batch.clone()) };
         match &mut self.line {
             Some(line) => line.call(call),
@@ -321,6 +323,7 @@ impl Claimant {
         }
         let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
+        batch.version = Some(view.version);
         for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
             match ledger.usage(key)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
@@ -348,16 +351,19 @@ impl Claimant {
         }
         let (number, doubts) =
             (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
-        self.flight = Some(Flight { number, batch, jobs, sent_at: None });
+        self.flight = Some(Flight { number, batch, jobs, sent_at: None, read_at: None });
         Ok(Some(Draft { number, doubts, needs_entry: mem::take(&mut self.is_turn_unproven) }))
     }
 
     pub fn poll_command(&mut self, now: Duration) -> Option<LinkCommand> {
+        let is_silent = self.flight.as_mut().and_then(|it| it.read_at.take_if(|at| *at <= now));
+        self.events.extend(is_silent.map(|_| Event::RosterWanted));
         self.line.as_mut()?.poll_command(now)
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         let line = self.line.as_ref().and_then(Line::poll_timeout);
+        let line = line.into_iter().chain(self.flight.as_ref().and_then(|it| it.read_at)).min();
         (!self.events.is_empty()).then_some(Duration::ZERO).or(self.due_at()).or(line)
     }
 

@@ -169,7 +169,8 @@ fn decide(
     judge.free();
     let has_upload = judge.upload(office);
     // The worker checks its users' grants itself, but not by a roster that lacks a revocation.
-    let is_behind = is_member && batch.restrictions < view.restrictions;
+    let lacks_news = batch.version.is_some_and(|it| it < view.needed_version);
+    let is_behind = is_member && (batch.restrictions < view.restrictions || lacks_news);
     let delay = is_behind.then_some(Delay::Roster).or_else(|| cx.delay(office));
     let mut rulings = Vec::new();
     if has_upload && delay.is_none() {

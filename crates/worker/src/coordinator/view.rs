@@ -24,6 +24,11 @@ pub struct View {
     pub awaited_admins: Vec<String>,
     pub admin_names: Vec<String>,
     pub restrictions: u64,
+    pub version: u64,
+    /// A version that has every change of a person's key, and every order.
+    pub needed_version: u64,
+    /// How many of those there are. Removing any is a restriction.
+    urgent: usize,
     /// Those that have been removed too.
     pub workers: BTreeMap<FactId, Party>,
     /// Each that has joined, and whether it is still in the fleet.
@@ -53,6 +58,9 @@ impl View {
             awaited_admins: roster.awaited_admins(),
             admin_names: roster.admin_names(),
             restrictions: roster.restrictions(),
+            version: roster.version(),
+            needed_version: roster.version(),
+            urgent: 0,
             workers: roster.parties(Kind::Worker).map(|(id, it)| (id, it.clone())).collect(),
             joined: BTreeMap::new(),
             admins: roster.admins().filter(|it| !it.removed).map(|it| it.address).collect(),
@@ -71,10 +79,22 @@ impl View {
                 }
                 Fact::Coordinator(appointment) => _ = view.doubtful.insert(appointment.host),
                 Fact::Waived(round, worker) => _ = view.waived.insert((*round, *worker)),
+                Fact::Party(it) => view.urgent += it.addresses().len().saturating_sub(1),
+                Fact::Order(_) => view.urgent += 1,
                 _ => {}
             }
         }
         Some(view)
+    }
+
+    /// Other entries, such as a crowd's joining, must not hold up reagents.
+    pub fn after(mut self, last: Option<&Self>) -> Self {
+        if let Some(last) =
+            last.filter(|it| it.urgent == self.urgent && it.restrictions == self.restrictions)
+        {
+            self.needed_version = self.version.min(last.needed_version);
+        }
+        self
     }
 
     pub fn tickets_of(&self, worker: Address) -> impl Iterator<Item = Uploader> {

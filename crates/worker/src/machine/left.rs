@@ -48,7 +48,8 @@ pub struct Left {
     /// How many keys were spent when those were last looked at.
     keys_spent: usize,
     /// Cancels by key that have expired, or whose keys somebody else has, cannot spend them. They are
-    /// answered after their user's left requests for that key, and cancel those.
+    /// answered after their user's left requests for that key, and cancel those. So it is with a cancel
+    /// by ID whose job has no record.
     deferred: Vec<Undecided>,
     /// Those that have found their keys taken, and have yet to join them.
     beaten: BTreeSet<JobId>,
@@ -137,13 +138,17 @@ impl<D: Disk> Worker<D> {
         if !self.is_roster_stale() {
             mem::take(&mut self.left.lapsed).into_iter().for_each(|it| self.left.push(it));
         }
-        let Left { cancels, unrecorded, keys_spent, beaten, .. } = &mut self.left;
+        let Left { cancels, unrecorded, keys_spent, beaten, deferred, .. } = &mut self.left;
         // A job that was just accepted may have the key of one, and must not start ahead of it.
         let has_new_key = mem::replace(keys_spent, self.state.keys.len()) != *keys_spent;
         let is_due = |it: &mut Undecided| {
             has_new_key || beaten.contains(&it.job) || self.state.jobs.contains_key(&it.job)
         };
         cancels.extend(unrecorded.extract_if(.., is_due));
+        let is_known = |it: &mut Undecided| {
+            matches!(it.wish, Wish::CancelId(_)) && self.state.jobs.contains_key(&it.job)
+        };
+        cancels.extend(deferred.extract_if(.., is_known));
         let mut targets = None;
         for _ in 0..WISHES_PER_STEP {
             let next = match self.left_can_go_on() {
@@ -172,7 +177,14 @@ impl<D: Disk> Worker<D> {
         }
         if !self.left.deferred.is_empty() && self.has_obeyed_left_cancels(0) && self.can_record() {
             let asked = BTreeSet::from_iter(self.left.keys_asked());
-            let is_due = |it: &mut Undecided| it.key.is_none_or(|key| !asked.contains(&key));
+            let open = self.left.due.iter().chain(&self.left.waiting);
+            let open = BTreeSet::from_iter(
+                open.filter(|it| matches!(it.wish, Wish::Submit(_))).map(|it| it.job),
+            );
+            let is_due = |it: &mut Undecided| match it.key {
+                Some(key) => !asked.contains(&key),
+                None => !open.contains(&it.job),
+            };
             let due = Vec::from_iter(self.left.deferred.extract_if(.., is_due));
             due.into_iter().try_for_each(|undecided| self.try_wish(undecided))?;
         }
@@ -321,9 +333,13 @@ impl<D: Disk> Worker<D> {
         true
     }
 
-    /// Whether it is a cancel by key that cannot spend its key, and has no job to cancel yet.
+    /// Whether it is a cancel that can spend no key, and has no job to cancel yet.
     fn cannot_spend(&mut self, it: &Undecided) -> Result<bool> {
-        let Wish::Cancel(signed) = &it.wish else { return Ok(false) };
+        let Wish::Cancel(signed) = &it.wish else {
+            return Ok(
+                matches!(it.wish, Wish::CancelId(_)) && !self.state.jobs.contains_key(&it.job)
+            );
+        };
         let Some(Request { action, key, user, deadline_ms, .. }) = understood(signed)? else {
             return Ok(false);
         };
@@ -433,7 +449,12 @@ impl<D: Disk> Worker<D> {
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
-                let cancel = self.left.deferred.iter().any(|it| it.key == *of_key);
+                let cancel = self.left.deferred.iter().any(|it| match it.key {
+                    Some(_) => it.key == *of_key,
+                    None => {
+                        it.job == *job && self.left.items[&it.item].user.address() == caller.user
+                    }
+                });
                 self.submit(caller, signed.clone(), cancel)?;
                 if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
                     let tray = tray(self.identity.address(), caller.user);

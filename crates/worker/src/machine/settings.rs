@@ -98,6 +98,18 @@ impl<D: Disk> Worker<D> {
         self.save_settings(false)
     }
 
+    /// Before the worker serves: takes this text of `worker.toml`, if it has another token.
+    pub fn handle_new_token(&mut self, own: &str) {
+        let (last, included) = self.config.text.split_at(own_text(&self.config.text).len());
+        if own != last
+            && let Ok(config) = Config::parse(&format!("{own}{included}"))
+            && config.token != self.config.token
+            && config.include == self.config.include
+        {
+            self.use_config(Config { applied: self.config.applied.clone(), ..config });
+        }
+    }
+
     /// The end of an [`Effect::SaveSettings`]. Until `applied` is written, the journal stands in for it.
     pub fn handle_saved_settings(&mut self, files: &SaveSettings, error: Option<String>) -> Result {
         let revision = Revision { is_unnoted: error.is_some(), ..self.state.revision };

@@ -310,6 +310,7 @@ impl Shell {
         }
         let now = Now::system();
         self.expect_starts();
+        self.follow_early_edit();
         self.worker.advance(now)?;
         self.expect_starts();
         if self.carry_out_effects()? {

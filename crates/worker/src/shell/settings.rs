@@ -82,6 +82,16 @@ pub(super) fn save(dir: &Path, SaveSettings { restored, applied }: &SaveSettings
 }
 
 impl Shell {
+    /// A link that is refused finds a new token by itself. The journal's settings must not undo that edit.
+    pub(super) fn follow_early_edit(&mut self) {
+        if !self.worker.is_serving()
+            && !self.is_recovery
+            && let Ok(text) = fs::read_to_string(self.dir.join(setup::SETTINGS))
+        {
+            self.worker.handle_new_token(&text);
+        }
+    }
+
     pub(super) fn handle_read(
         &mut self,
         (command, asker): Reading,

@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sealrun_client::Home;
+use sealrun_link::LinkConfig;
 use sealrun_protocol::Address;
 use sealrun_worker::{Command as Admin, Config, InitOptions, Restart, RunningTasks};
 use serde_json::{Value, json};
 
 use super::identity::{self, Relays};
-use super::{daemons, workers};
+use super::{daemons, doctor, workers};
 use crate::output::{self, Format};
 use crate::text;
 use args::{Folder, Mirrors};
@@ -265,11 +266,37 @@ async fn recover(dir: &Path, worker: String, mirrors: Vec<Address>, format: Form
         let address =
             address.context("give the worker's address, or a name from `sealrun workers`")?;
         sealrun_worker::recover(dir, client, address, mirrors).await?;
+        check_connection(dir, client.home()).await?;
         Ok(address)
     });
     let address = address.await?;
     output::note("recovered, and any old copy is fenced; start it with `sealrun worker run`");
     identity::print(address, format)
+}
+
+/// The journal's token may have expired since. The home's is not always right, as it may be another institute's.
+async fn check_connection(dir: &Path, home: &Home) -> Result<()> {
+    let saved = Config::parse(&std::fs::read_to_string(dir.join("worker.toml"))?)?.link();
+    let LinkConfig { relays, token, ca, proxy, .. } = home.relays();
+    let is_same =
+        (relays, token, ca, proxy) == (&saved.relays, &saved.token, &saved.ca, &saved.proxy);
+    let gets_in = |link| doctor::gets_in(link, home.identity());
+    if is_same {
+        return Ok(());
+    }
+    let Err(why) = gets_in(saved.clone()).await else { return Ok(()) };
+    match token.clone().filter(|_| *token != saved.token) {
+        Some(new) if gets_in(LinkConfig { token: token.clone(), ..saved }).await.is_ok() => {
+            output::note("the relay refuses the worker's token, so it now has this home's");
+            set(dir, "token", new.into())
+        }
+        _ => {
+            output::note(format_args!(
+                "warning: correct worker.toml before the start, since {why}"
+            ));
+            Ok(())
+        }
+    }
 }
 
 async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
@@ -307,12 +334,12 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
 }
 
 fn set_list(dir: &Path, name: &str, items: &[impl ToString]) -> Result<()> {
+    sealrun_worker::check(dir)?;
     set(dir, name, items.iter().map(ToString::to_string).collect())
 }
 
 /// Keeps the administrator's comments and layout.
 pub fn set(dir: &Path, name: &str, value: toml_edit::Value) -> Result<()> {
-    sealrun_worker::check(dir)?;
     ensure_own(dir)?;
     let path = dir.join("worker.toml");
     let edit = || {

@@ -30,7 +30,7 @@ pub async fn enrol(
     if !dir.join("identity").exists() {
         let relays = Relays {
             relays: ticket.relays.clone(),
-            token: token.or(ticket.token.clone()),
+            token: token.clone().or(ticket.token.clone()),
             ca: ca.clone(),
         };
         admin::init(dir, relays, ticket.issuer)?;
@@ -48,13 +48,22 @@ pub async fn enrol(
         && std::fs::read_to_string(dir.join(FIRST_TICKET)).is_ok_and(|it| it == id);
 
     let mut link = config.link();
-    // A first try may have lacked it. It is saved only once it has worked.
+    // A first try may have lacked these. They are saved only once they have worked.
     let new_ca = ca.filter(|ca| link.ca.as_ref() != Some(ca));
     link.ca = new_ca.clone().or(link.ca);
+    let is_unused = config.applied.is_none() && dir.join(FIRST_TICKET).exists();
+    let of_new_ticket =
+        ticket.token.clone().filter(|_| is_unused && config.fleet.as_ref() != Some(membership));
+    let new_token =
+        token.or(of_new_ticket).filter(|it| is_unused && link.token.as_ref() != Some(it));
+    link.token = new_token.clone().or(link.token);
     let (address, worker) = (worker.address(), Arc::new(worker));
     let not_joined = || format!("{} has not joined; run this again with it", dir.display());
     let used = sealrun_client::use_ticket(&link, &ticket, worker, is_new).await;
     let replica = used.with_context(not_joined)?;
+    if let Some(token) = new_token {
+        admin::set(dir, "token", token.into())?;
+    }
     if let Some(ca) = new_ca {
         admin::set(dir, "ca", ca.display().to_string().into())?;
     }

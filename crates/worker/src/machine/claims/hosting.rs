@@ -10,7 +10,7 @@ use sealrun_journal::Gap;
 use sealrun_protocol::{
     Address,
     coordinator::{Answer, Call, Delay, Question},
-    fleet::Loss,
+    fleet::{Kind, Loss},
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
@@ -22,7 +22,16 @@ impl<D: Disk> Worker<D> {
         caller: Caller,
         call: Call,
     ) -> Result {
+        let is_worker =
+            || self.roster().is_some_and(|it| it.name_of(Kind::Worker, caller.user).is_some());
         let answer = match call.question {
+            // Each answer takes an entry, and the rest of the reserve is for ending jobs and deleting.
+            _ if !self.journal.has_room_on_disk()
+                && !self.journal.has_half_its_reserve()
+                && is_worker() =>
+            {
+                Some(Answer::NotNow(Delay::Journal))
+            }
             Question::Log(offer) => self.answer_about_log(caller.user, offer)?.map(Answer::Log),
             _ => self.coordinate(caller.user, &call)?,
         };

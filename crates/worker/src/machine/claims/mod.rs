@@ -118,8 +118,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn follow_roster(&mut self) {
         let is_left_out = self.is_left_out();
         let Some(claims) = &mut self.claims else { return };
-        claims.view =
-            self.state.fleet.roster(claims.fleet).and_then(|it| View::of(claims.fleet, it));
+        let view = self.state.fleet.roster(claims.fleet).and_then(|it| View::of(claims.fleet, it));
+        claims.view = view.map(|it| it.after(claims.view.as_ref()));
         let appointed = claims.view.as_ref().and_then(|it| Some((it.appointment, it.address?)));
         let unread = self.fleet.later_host().map(|host| (UNREAD_APPOINTMENT, host));
         claims.claimant.follow(unread.or(appointed));

@@ -132,7 +132,8 @@ impl<D: Disk> Worker<D> {
         let (active, Sources { jobs, turns, .. }) = (&self.scheduler[&job], &mut self.sources);
         let Borrower { wanted, line, .. } = jobs.get_mut(&job).expect("it has sources");
         if line.is_none() && wanted.iter().all(Wanted::has_succeeded) {
-            let new = (active.user().into(), active.task().into(), wanted[0].source.worker);
+            let lenders = wanted.iter().map(|it| it.source.worker).collect();
+            let new = (active.user().into(), active.task().into(), lenders);
             turns.join(line.insert(new).clone(), job);
         }
         line.as_ref().is_some_and(|line| turns.with_turns(line).any(|it| it == job))

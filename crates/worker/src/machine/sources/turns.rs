@@ -1,11 +1,11 @@
 //! Which of the jobs whose sources have succeeded may prepare their inputs.
 //!
 //! That bounds memory and disk, and lets the first jobs start while the rest are fetched. Each user,
-//! task and source's worker has a line of its own, so that no job holds up another kind.
+//! task and set of lenders has a line of its own, so that no job holds up another kind.
 
 use sealrun_protocol::{Address, JobId};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
@@ -14,8 +14,8 @@ const TURNS: usize = 64;
 /// Small inputs are fetched side by side, up to this.
 const AHEAD_BYTES: u64 = 64 << 20;
 
-/// A user, a task, and the worker of the first source.
-pub type Line = (String, String, Address);
+/// A user, a task, and the workers of the sources.
+pub type Line = (String, String, BTreeSet<Address>);
 
 #[derive(Default)]
 pub struct Turns(BTreeMap<Line, VecDeque<Place>>);
