@@ -199,7 +199,7 @@ pub struct MirrorState {
     /// The newest item that users have left for the worker, if there is any.
     #[n(14)]
     pub left: Option<Mark>,
-    /// The mirror's clock, in the answer to a probe. A worker sees from it that it has been paused.
+    /// The mirror's clock. A worker sees from it that it has been paused. Earlier releases gave it only to a probe.
     #[n(9)]
     pub wall_ms: Option<u64>,
     #[n(15)]

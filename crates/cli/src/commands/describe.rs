@@ -89,6 +89,9 @@ pub fn next_step(job: &Job) -> Option<String> {
             "`sealrun wait {id}` sends it, and `sealrun cancel {id}` stops it; until \
              one of them has an answer, do not run this work elsewhere"
         ),
+        JobState::Accepted if job.suspended && job.waiting.as_ref().is_some_and(|it| it.contains("cancel or release")) => {
+            format!("`sealrun cancel {id}` ends it, and only `sealrun release {id}` lets it start")
+        }
         JobState::Accepted if job.suspended => format!(
             "if you sent it, `sealrun release {id}` lets it start; if not, `sealrun cancel {id}`. \
              It is cancelled 7 days after the replacement"

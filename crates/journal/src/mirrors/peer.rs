@@ -98,7 +98,12 @@ impl Peer {
             if call == reply.call {
                 self.round_trip.update(now - sent);
                 let ahead = |wall_ms| i128::from(wall_ms) - now.as_millis() as i128;
-                self.ahead_ms = reply.state.wall_ms.map(ahead).or(self.ahead_ms);
+                // A slow reply shows an old time, and not a clock that has gone back.
+                let delay_ms = (now - sent).as_millis() as i128;
+                let is_news = |new: &i128| {
+                    self.ahead_ms.is_none_or(|old| !(old - delay_ms..old).contains(new))
+                };
+                self.ahead_ms = reply.state.wall_ms.map(ahead).filter(is_news).or(self.ahead_ms);
             }
         }
         self.answered = self.answered.max(reply.call);

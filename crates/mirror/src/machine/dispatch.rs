@@ -101,7 +101,7 @@ impl<D: Disk> Mirror<D> {
         let (room, short_of_space) =
             (self.space.room_for(&self.store, &caller), self.space.is_short(&self.store, &caller));
         let is_redirect = matches!(call, ToMirror::Redirect(_));
-        let wall_ms = (call == ToMirror::Probe).then_some(now.wall_ms);
+        let wall_ms = Some(now.wall_ms);
         let served = match &call {
             ToMirror::Handover(request) => {
                 Some((self.serve_workers_request(caller, request, now)?, Vec::new()))

@@ -68,7 +68,8 @@ impl<D: Disk> Worker<D> {
         if let Some(progress) = self.scheduler.progress(&job) {
             let preview = self.preview(job);
             self.sessions.send(session, WorkerMessage::Progress(job, progress, preview));
-            if let Some(reason) = self.gate().obstacle(job).and_then(|it| it.explain()) {
+            let obstacle = || self.gate().obstacle(job).and_then(|it| it.explain());
+            if let Some(reason) = self.explain_hold(job).or_else(obstacle) {
                 self.sessions.send(session, WorkerMessage::Waiting(job, reason));
             }
         }

@@ -3,8 +3,8 @@
 //! A job is suspended while the grant that vouches for it is marked as replaced. That is the grant
 //! which it was sent under, until the person's new identity releases it and so vouches for it.
 //!
-//! A job is also suspended while it is *held*, since a former key of its user has left a cancel for it.
-//! No repeat ends that.
+//! A job is also suspended while it is *held*, since a former key of its user has left a cancel for it,
+//! or it may have expired. No repeat ends that.
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
 use crate::state::record::{Grant, Reading, Record};
@@ -41,7 +41,21 @@ impl<D: Disk> Worker<D> {
     /// bring a cancel again.
     pub(super) fn hold_job(&mut self, job: JobId, name: &str) -> Result {
         let is_older = self.state.voucher(&job).is_some_and(|it| !it.live && it.name == name);
-        if is_older && self.scheduler.get(&job).is_some() && !self.state.held.contains(&job) {
+        if is_older { self.await_release(job) } else { Ok(()) }
+    }
+
+    /// What a held job waits for.
+    pub(super) fn explain_hold(&self, job: JobId) -> Option<String> {
+        let voucher = self.state.voucher(&job).filter(|_| self.state.held.contains(&job))?;
+        let why = match voucher.live {
+            true => "by the mirrors' clocks it had expired when the worker accepted it",
+            false => "it may be unwanted: an earlier key of that user left a cancel for it",
+        };
+        self.is_set_aside(&job).then(|| format!("its user to cancel or release it, since {why}"))
+    }
+
+    pub(super) fn await_release(&mut self, job: JobId) -> Result {
+        if self.scheduler.get(&job).is_some() && !self.state.held.contains(&job) {
             self.record(Record::Held(job, true))?;
             self.narrow();
         }
@@ -89,7 +103,7 @@ impl<D: Disk> Worker<D> {
         permits: &[Permit],
     ) -> Result<Option<&'static str>> {
         match self.state.held.contains(&job) {
-            true => Ok(Some("a cancel was left for it, so only `sealrun release` lets it start")),
+            true => Ok(Some("it may be unwanted, so only `sealrun release` lets it start")),
             false => self.release(job, by, permits),
         }
     }

@@ -5,7 +5,10 @@
 //! step needs a second witness: another mirror, or this machine's clock having gone back.
 //!
 //! It also tells a wrong jump ahead from time that has really passed: no mirror's clock showed it, and
-//! this machine's has taken it back.
+//! this machine's has taken it back, or had been as slow before.
+//!
+//! A running worker whose clock falls behind its mirrors' moves no time, since theirs may be wrong. It
+//! starts nothing whose deadline they have passed, until the clocks agree or it is restarted.
 
 use super::{Mode, Result, Worker};
 use crate::state::{clock::Skip, record::Record};
@@ -21,6 +24,8 @@ const SETTLING: Duration = Duration::from_secs(3);
 const CORRECTION: Duration = Duration::from_secs(30);
 /// The longest step on one mirror's word alone.
 const DRIFT_MS: u64 = 15 * 60 * 1000;
+/// A running worker's clock lags only if it has lost more than this.
+const LAG_MS: u64 = 10_000;
 /// Keeps a lie from making worker time overflow.
 const LONGEST_ABSENCE_MS: u64 = 10 * 365 * 24 * 3600 * 1000;
 
@@ -30,6 +35,8 @@ pub struct Time {
     wrong_since: Option<Duration>,
     has_saved_stop: bool,
     jump: Option<Jump>,
+    /// The jobs of later entries were accepted after the mirrors last showed their clocks.
+    judged_through: Option<u64>,
 }
 
 /// The last jump ahead of this machine's clock.
@@ -45,9 +52,7 @@ struct Jump {
 impl<D: Disk> Worker<D> {
     /// Call it before any deadline is judged. Most of the mirrors that have answered must agree.
     pub(super) fn catch_up_with_mirrors(&mut self) {
-        let estimate =
-            |(mirror, ms): (_, u64)| ms.checked_add_signed(*self.state.leads.get(&mirror)?);
-        let mut times = Vec::from_iter(self.journal.mirror_clocks(self.now).filter_map(estimate));
+        let mut times = self.times_by_mirrors();
         let own = self.state.clock.time_ms();
         if let Some(time_ms) = median(&mut times).filter(|&it| it > own + NOISE_MS) {
             let behind_ms = (time_ms - own).min(LONGEST_ABSENCE_MS);
@@ -61,26 +66,75 @@ impl<D: Disk> Worker<D> {
         }
     }
 
+    /// What worker time would be, if it had kept pace with each mirror's clock.
+    fn times_by_mirrors(&self) -> Vec<u64> {
+        let estimate =
+            |(mirror, ms): (_, u64)| ms.checked_add_signed(lead_over(mirror, &self.state.leads)?);
+        self.journal.mirror_clocks(self.now).filter_map(estimate).collect()
+    }
+
+    /// The time that most mirrors have seen pass and this machine has not, as when it was paused.
+    fn lag_ms(&self) -> Option<u64> {
+        let mut times = self.times_by_mirrors();
+        let gain_ms = median(&mut times)?.checked_sub(self.state.clock.time_ms())?;
+        // Mirrors that were slow, and have been put right, gain too.
+        let lag_ms = gain_ms.min(self.mirrors_clock()?.checked_sub(self.now.wall_ms)?);
+        (lag_ms > LAG_MS && (times.len() > 1 || lag_ms <= DRIFT_MS)).then_some(lag_ms)
+    }
+
+    fn may_be_late_for(&self, deadline_ms: u64) -> bool {
+        !self.state.has_passed(deadline_ms)
+            && self.lag_ms().is_some_and(|it| {
+                deadline_ms <= self.state.time_for(deadline_ms).saturating_add(it)
+            })
+    }
+
+    /// A request that lay in a socket through a pause is accepted before any mirror is heard. The
+    /// replies that commit it are the first to show the time.
+    fn hold_late_jobs(&mut self) -> Result {
+        let committed = self.journal.committed();
+        let through = self.time.judged_through.unwrap_or(self.journal.last_seq());
+        self.time.judged_through = Some(through.max(committed));
+        if through >= committed || self.lag_ms().is_none() {
+            return Ok(());
+        }
+        let jobs = self.scheduler.jobs().map(|(job, _)| (job, self.state.jobs[&job]));
+        for (job, known) in Vec::from_iter(jobs.filter(|(_, it)| it.first_seq > through)) {
+            let deadline_ms = self.accepted(job, known)?.head.deadline_ms;
+            if self.may_be_late_for(deadline_ms) {
+                self.await_release(job)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The time that most of the mirrors' clocks have reached.
     pub(super) fn mirrors_clock(&self) -> Option<u64> {
         median(&mut Vec::from_iter(self.journal.mirror_clocks(self.now).map(|(_, ms)| ms)))
     }
 
-    /// Whether only a jump that no mirror has seen, and that may yet be taken back, has passed it.
+    /// Whether the clocks disagree on it: only the mirrors' have passed it, or only a jump that they have
+    /// not seen, and that may yet be taken back.
     /// A client that is there can send a new request, so only a left one waits for long.
     pub(super) fn may_be_early_for(&self, deadline_ms: u64, is_left: bool) -> bool {
-        let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
-        jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, seen_at, .. })| {
-            let time_ms = self.state.clock.time_ms().saturating_sub(len_ms.min(*denied_ms));
-            (is_left || self.now.tick < *seen_at + CORRECTION)
-                && (time_ms + 1..to_ms).contains(&deadline_ms)
-                && self.state.has_passed(deadline_ms)
-                && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
-        })
+        self.may_be_late_for(deadline_ms)
+            || self.state.clock.last_jump().is_some_and(|Skip { to_ms, len_ms }| {
+                // One that has yet to be measured may be wrong in full.
+                let jump = self.time.jump.as_ref().filter(|it| it.to_ms == to_ms);
+                let (denied_ms, seen_at) =
+                    jump.map_or((len_ms, self.now.tick), |it| (it.denied_ms, it.seen_at));
+                let time_ms =
+                    self.state.time_for(deadline_ms).saturating_sub(len_ms.min(denied_ms));
+                (is_left || self.now.tick < seen_at + CORRECTION)
+                    && (time_ms + 1..to_ms).contains(&deadline_ms)
+                    && self.state.has_passed(deadline_ms)
+                    && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
+            })
     }
 
     /// Journals what the next start needs to know of the time.
     pub(super) fn keep_time(&mut self) -> Result {
+        self.hold_late_jobs()?;
         let skip = self.wrong_skip();
         if !self.journal.can_commit(self.now) || !self.can_record() {
             return Ok(());
@@ -96,7 +150,7 @@ impl<D: Disk> Worker<D> {
         let is_right = |(mirror, lead): (_, i64)| {
             saved(mirror).is_some_and(|it| it.abs_diff(lead) <= NOISE_MS / 2)
         };
-        if self.leads().all(is_right) {
+        if self.leads().all(is_right) || self.lag_ms().is_some() {
             self.time.wrong_since = None;
             return Ok(());
         }
@@ -111,7 +165,7 @@ impl<D: Disk> Worker<D> {
 
     /// Unless the journal has it already.
     fn wrong_skip(&mut self) -> Option<Skip> {
-        let Skip { to_ms, len_ms } = self.state.clock.retracted()?;
+        let to_ms = self.state.clock.last_jump()?.to_ms;
         let new = || Jump {
             to_ms,
             seen_at: self.now.tick,
@@ -120,13 +174,16 @@ impl<D: Disk> Worker<D> {
         };
         let mut jump = self.time.jump.take().filter(|it| it.to_ms == to_ms).unwrap_or_else(new);
         if jump.denied_ms > NOISE_MS {
-            let gain = |(mirror, lead): (_, i64)| lead.checked_sub(*jump.leads.get(&mirror)?);
+            let gain = |(mirror, lead): (_, i64)| lead.checked_sub(lead_over(mirror, &jump.leads)?);
             let gain_ms = median(&mut Vec::from_iter(self.leads().filter_map(gain)));
             jump.denied_ms = jump.denied_ms.min(gain_ms.unwrap_or(0).max(0) as u64);
         }
-        let len_ms = len_ms.min(jump.denied_ms);
+        // After a suspend, the mirrors seem to deny the jump until they have been heard again.
+        let is_heard =
+            self.now.tick >= jump.seen_at + SETTLING && self.journal.can_commit(self.now);
+        let len_ms = self.state.clock.retracted_ms(is_heard).min(jump.denied_ms);
         self.time.jump = Some(jump);
-        let saved_ms = if self.state.skip.to_ms == to_ms { self.state.skip.len_ms } else { 0 };
+        let saved_ms = self.state.clock.skipped_to(to_ms);
         (len_ms.abs_diff(saved_ms) > NOISE_MS).then_some(Skip { to_ms, len_ms })
     }
 
@@ -135,6 +192,11 @@ impl<D: Disk> Worker<D> {
         let clocks = self.journal.mirror_clocks(self.now);
         clocks.filter_map(move |(mirror, ms)| Some((mirror, own.checked_signed_diff(ms)?)))
     }
+}
+
+/// A member that the mirrors chose while the worker was off has none of its own.
+fn lead_over(mirror: Address, leads: &BTreeMap<Address, i64>) -> Option<i64> {
+    leads.get(&mirror).copied().or_else(|| median(&mut Vec::from_iter(leads.values().copied())))
 }
 
 /// Of an even number, the lower.

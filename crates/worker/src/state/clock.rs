@@ -3,12 +3,17 @@
 use super::record::Reading;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::Now;
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// Idle workers write a reading this often, so that their running time counts.
 pub const READING_INTERVAL_MS: u64 = 3600 * 1000;
 /// A shorter step of the clock costs a request little of its lifetime.
 const JUMP_MS: u64 = 60 * 1000;
+/// A machine with a flat battery makes one at each boot.
+const MAX_SKIPS: usize = 1024;
 const MARK_INTERVAL_MS: u64 = 600 * 1000;
 
 /// A span that worker time passed over at once.
@@ -31,6 +36,8 @@ pub struct Clock {
     marks: VecDeque<Reading>,
     /// The wall clock's last jump ahead, and the offset then.
     jump: Option<(Skip, u64)>,
+    /// Their lengths, by where they landed.
+    skips: BTreeMap<u64, u64>,
 }
 
 impl Clock {
@@ -51,11 +58,30 @@ impl Clock {
         reading.time_ms = to_ms;
     }
 
-    /// As much of the wall clock's last jump ahead as it has since taken back.
-    pub fn retracted(&self) -> Option<Skip> {
-        let (jump, offset_ms) = self.jump?;
-        let back_ms = self.current.offset_ms.saturating_sub(offset_ms);
-        Some(Skip { len_ms: jump.len_ms.min(back_ms), ..jump })
+    /// As much of the wall clock's last jump ahead as it has since taken back. `with_earlier` adds any
+    /// earlier steps back that no skip accounts for, since the jump may only have put those right.
+    pub fn retracted_ms(&self, with_earlier: bool) -> u64 {
+        let Some((jump, offset_ms)) = self.jump else { return 0 };
+        let others = self.skips.iter().filter(|(to_ms, _)| **to_ms != jump.to_ms);
+        let settled_ms =
+            if with_earlier { offset_ms.min(others.map(|it| it.1).sum()) } else { offset_ms };
+        jump.len_ms.min(self.current.offset_ms.saturating_sub(settled_ms))
+    }
+
+    pub fn apply_skip(&mut self, Skip { to_ms, len_ms }: Skip) {
+        self.skips.insert(to_ms, len_ms);
+        if self.skips.len() > MAX_SKIPS {
+            self.skips.pop_first();
+        }
+    }
+
+    /// The length of the skip that landed there, or 0.
+    pub fn skipped_to(&self, to_ms: u64) -> u64 {
+        self.skips.get(&to_ms).copied().unwrap_or(0)
+    }
+
+    pub fn skipped_after(&self, time_ms: u64) -> u64 {
+        self.skips.range(time_ms.saturating_add(1)..).map(|(_, len_ms)| len_ms).sum()
     }
 
     pub fn last_jump(&self) -> Option<Skip> {

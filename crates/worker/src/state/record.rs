@@ -86,7 +86,7 @@ pub enum Record {
     /// This grant vouches for a job that was suspended.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] GrantId),
-    /// Whether a job waits for `release`, since a former key of its user has left a cancel for it.
+    /// Whether a job waits for `release`, since a former key has left a cancel for it, or it may have expired.
     #[n(80)]
     Held(#[n(0)] JobId, #[n(1)] bool),
     /// Why a job that could not be ended at once was cancelled.

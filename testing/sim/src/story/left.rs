@@ -4,6 +4,8 @@
 //! whose cancel was, and then free the mirrors' room.
 
 #[cfg(test)]
+mod clocks;
+#[cfg(test)]
 mod late;
 #[cfg(test)]
 mod scripted;

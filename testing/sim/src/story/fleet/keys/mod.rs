@@ -22,7 +22,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
         lab.appoint(ADA, 0, false)?;
         lab.await_coordinator()?;
     }
-    for harm in [lab.world().dice.pick(&[Harm::Lies, Harm::OneDisk]), Harm::None] {
+    for harm in [Harm::OneDisk, lab.world().dice.pick(&[Harm::Lies, Harm::None])] {
         lab.storm(harm)?;
     }
     lab.race()?;

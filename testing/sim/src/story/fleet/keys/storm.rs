@@ -37,15 +37,17 @@ impl Lab {
         for step in 0..steps {
             let world = &mut self.fleet.story.world;
             let (at, gap) = (world.dice.below(WORKERS), world.dice.millis(1, longest_gap_ms));
-            let fault = world.dice.pick(&[StopAny, Pause, Partition, CutMirror, Replay, HangUp]);
+            let fault = world.dice.pick(&[
+                StopAny, Pause, Partition, CutMirror, CutMirror, CutMirror, Replay, HangUp,
+            ]);
             let how = world.dice.pick(&[Stop::Kill, Stop::PowerLoss]);
             let old = world.dice.any(self.orders.keys().copied()).expect("some were made");
             match (harm == Harm::OneDisk && step == loss_at, world.dice.below(14)) {
-                (true, 0..4) => self.fleet.replace_a_disk(),
+                (true, 0..7) => self.fleet.replace_a_disk(),
                 (true, choice) => {
                     world.report.count("claim: a worker was restored or cloned");
                     self.start_copy(backup.copy());
-                    if choice < 9 {
+                    if choice < 11 {
                         self.fleet.turn_off(Who::Instrument(0));
                     }
                 }
@@ -75,6 +77,11 @@ impl Lab {
             self.pass(gap)?;
         }
         self.fleet.story.end_faults();
+        // Nothing that has happened needs an administrator.
+        if harm != Harm::Lies && appointments == 0 {
+            self.world().report.count("claim: a storm with no administrator");
+            return self.calm();
+        }
         self.repair_roster()?;
         // A move that overtakes another, or forks from it, can find nobody to hand over.
         if appointments > 1 && self.is_moving() {

@@ -5,6 +5,7 @@ use crate::story::{
     DAY,
     fleet::{BOB, WORKER},
 };
+use sealrun_protocol::fleet::Action;
 
 #[test]
 fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
@@ -16,6 +17,37 @@ fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
     lab.turn_off(HUB);
     lab.expect_taken(1, key)?;
     lab.spend(1).map(drop)
+}
+
+#[test]
+fn a_worker_that_is_not_told_of_a_move_looks_for_it_when_the_last_host_is_silent() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    lab.spend(0)?;
+    lab.begin_to_appoint(ADA, 1, false);
+    lab.fleet.wait_for_laptops()?;
+    lab.announce_to(1);
+    lab.await_coordinator()?;
+    lab.turn_off(HUB);
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.idle(15)?;
+    lab.expect_start(key, "it waits for the last host")
+}
+
+#[test]
+fn a_worker_that_is_not_told_of_a_pause_gets_no_key() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let worker = lab.instrument(0).identity.address();
+    lab.fleet.edit(ADA, move |edit| {
+        edit.order(worker, Action::Pause(None));
+        Ok(Default::default())
+    })?;
+    let key = lab.new_key();
+    lab.run(0, key);
+    lab.idle(15)?;
+    assert_eq!(lab.starts(key), 0);
+    lab.end_pauses(0);
+    lab.finish()
 }
 
 #[test]

@@ -1,0 +1,83 @@
+//! Deadlines of left requests, under a worker's wrong clock.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const YEAR_MS: i64 = 365 * DAY.as_millis() as i64;
+
+#[test]
+fn a_request_stays_expired_although_the_mirrors_have_replaced_each_other() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(WORKER);
+    story.leave_lasting(150 * SECOND)?;
+    for node in 0..3 {
+        story.world.swap_mirror_disk(node, &FakeDisk::new());
+        story.world.run_for(60 * SECOND)?;
+    }
+    assert!(story.left_bytes().is_some());
+    story.boot_at(-300_000)?;
+    assert_eq!((story.world.status(0).map(|it| it.keys), story.left_bytes()), (Some(0), None));
+    Ok(())
+}
+
+#[test]
+fn slow_boots_that_are_put_right_expire_no_request() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(Who::Client(0));
+    for _ in 0..2 {
+        story.world.switch_off(WORKER);
+        story.boot_at(-YEAR_MS)?;
+        story.world[WORKER].skew_ms = 0;
+        story.world.run_for(10 * SECOND)?;
+    }
+    story.world.switch_off(WORKER);
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(SECOND)?;
+    story.leave_lasting(DAY)?;
+    story.boot_at(0)?;
+    assert_eq!(story.world.status(0).map(|it| it.keys), Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_running_worker_whose_clock_has_stood_still_starts_no_expired_request() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(Who::Node(0));
+    story.world.switch_off(Who::Node(1));
+    story.world.switch_off(Who::Node(2));
+    let draft = Draft { lifetime_ms: Some(120_000), ..story.draft("quick") };
+    let job = story.world.submit(0, vec![draft])[0];
+    for node in (0..3).map(Who::Node) {
+        story.world[node].skew_ms = 600_000;
+        story.world.switch_on(node);
+    }
+    story.world.run_for(60 * SECOND)?;
+    assert!(!story.world.checker.has_run(job));
+    Ok(())
+}
+
+fn on_three_nodes() -> Told<Story> {
+    let mut story = Story::new(World::new(Dice::new(1), 3, format!("slots = 4\n{TASKS}")), false);
+    story.calm()?;
+    story.wait_for(Story::few_or_lagging)?;
+    story.world.are_tasks_sure = true;
+    story.world.run_for(10 * SECOND).map(|()| story)
+}
+
+impl Story {
+    fn leave_lasting(&mut self, lifetime: Duration) -> Told {
+        let (lifetime_ms, key) = (Some(lifetime.as_millis() as u64), Some("FC1".into()));
+        let draft = Draft { leave: true, lifetime_ms, key, ..self.draft("quick") };
+        let job = self.world.submit(0, vec![draft])[0];
+        self.world.run_for(10 * SECOND)?;
+        assert!(self.entry_at(0, job).is_some_and(|it| it.left));
+        self.world.switch_off(Who::Client(0));
+        Ok(())
+    }
+
+    fn boot_at(&mut self, skew_ms: i64) -> Told {
+        self.world[WORKER].skew_ms = skew_ms;
+        self.world.switch_on(WORKER);
+        self.world.run_for(20 * SECOND)
+    }
+}
