@@ -29,7 +29,6 @@ pub struct State {
     pub clock: Clock,
     /// Of worker time over each mirror's clock.
     pub leads: BTreeMap<Address, i64>,
-    pub skip: Skip,
     pub floor_ms: u64,
     /// The dropped jobs that the floor does not cover yet, with their deadlines.
     pub dropped: BTreeMap<JobId, u64>,
@@ -127,7 +126,7 @@ pub enum Subject {
     Coordinator(Address, crate::coordinator::Subject),
     Cancel(JobId),
     Leads,
-    Skip,
+    Skip(u64),
     OnceKeyed,
     AsFiles,
     Obeyed(u64),
@@ -160,7 +159,7 @@ impl State {
             Record::Held(job, false) => self.end_hold(*job),
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
-            Record::Skip(skip) => self.skip = *skip,
+            Record::Skip(skip) => self.clock.apply_skip(*skip),
             Record::OnceKeyed(tasks, until_ms) => {
                 (self.once_keyed, self.keyed_until_ms) = (tasks.clone(), until_ms.clone())
             }
@@ -274,7 +273,10 @@ impl State {
             Subject::Hold(job) => self.held.contains(&job).then_some(Record::Held(job, true)),
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
-            Subject::Skip => Some(Record::Skip(self.skip)),
+            Subject::Skip(to_ms) => {
+ let len_ms = self.clock.skipped_to(to_ms);
+ (len_ms > 0).then_some(Record::Skip(Skip { to_ms, len_ms }))
+}
             Subject::OnceKeyed => {
                 Some(Record::OnceKeyed(self.once_keyed.clone(), self.keyed_until_ms.clone()))
             }
@@ -356,8 +358,7 @@ impl State {
 
     /// Worker time for a request. One that was dated before a [`Skip`] does not count that span.
     pub fn time_for(&self, deadline_ms: u64) -> u64 {
-        let skipped_ms = if deadline_ms < self.skip.to_ms { self.skip.len_ms } else { 0 };
-        self.clock.time_ms().saturating_sub(skipped_ms)
+        self.clock.time_ms().saturating_sub(self.clock.skipped_after(deadline_ms))
     }
 
     pub fn has_passed(&self, deadline_ms: u64) -> bool {
@@ -504,7 +505,7 @@ impl Subject {
             Record::Held(job, true) => Some(Self::Hold(*job)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
-            Record::Skip(_) => Some(Self::Skip),
+            Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),
             Record::OnceKeyed(..) => Some(Self::OnceKeyed),
             Record::AsFiles(_) => Some(Self::AsFiles),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
