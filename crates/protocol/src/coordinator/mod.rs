@@ -225,7 +225,8 @@ pub enum Delay {
     #[n(10)]
     #[error(
         "has yet to hear from the administrators {}, who may know of other workers. Each should run \
-         `sealrun fleet status`. Another can give one up with `sealrun fleet coordinator --without PERSON`",
+         `sealrun fleet status`, with the coordinator's release of sealrun. \
+         Another can give one up with `sealrun fleet coordinator --without PERSON`",
         .0.join(", ")
     )]
     Administrators(#[n(0)] Vec<String>),

@@ -52,7 +52,7 @@ pub struct Claimant {
 
     doubts: BTreeSet<Family>,
     holds: VecDeque<String>,
-    /// Those of them, or of the batch under way, that no request waits for any longer.
+    /// Those of them, or of those that were asked for, that no request waits for any longer.
     withdrawn: BTreeSet<Family>,
     spends: BTreeMap<JobId, String>,
     /// The spends that only look for a rival, and let nothing start.
@@ -308,7 +308,11 @@ impl Claimant {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        let event = self.events.pop_front()?;
+        if let Event::Hold(key, _) = &event {
+            self.withdrawn.remove(key);
+        }
+        Some(event)
     }
 
     /// Makes the next batch, if one is due. Every event must have been acted on.
@@ -427,7 +431,6 @@ impl Claimant {
         let until = flight.sent_at.unwrap_or_default() + RULING_LIFETIME;
         let (of_holds, of_spends) = done.rulings.split_at(flight.batch.holds.len());
         for (key, &ruling) in flight.batch.holds.iter().zip(of_holds) {
-            self.withdrawn.remove(&Family::of(key));
             self.events.push_back(Event::Hold(Family::of(key), ruling));
         }
         self.rulings.retain(|_, (_, until)| now < *until);

@@ -221,7 +221,9 @@ impl<D: Disk> Worker<D> {
         let is_deferred = (is_beaten || is_unrecorded)
             && request.is_understood()
             && self.defers_cancel(job, &request);
-        let decision = if is_deferred { Decision::NotNow(Wait::Busy) } else { decision };
+        let is_early = matches!(decision, Decision::Settle(Verdict::Alias(first)) if !cancel && self.may_yet_be_held(first));
+        let decision =
+            if is_deferred || is_early { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
             (Decision::NotNow(why), _) => {
                 self.sessions.send(caller.session, WorkerMessage::NotNow(job, why))
@@ -262,13 +264,14 @@ impl<D: Disk> Worker<D> {
                 let keyed = grant.as_ref().zip(request.key.as_ref());
                 let key = keyed.map(|(grant, key)| KeyId::new(&grant.name, key));
                 let scope = keyed.map(|(grant, _)| self.scope_for(grant, request.task()));
+                let held = keyed.and_then(|(grant, key)| self.held_key(grant, key));
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();
                 let upload = self.uploads.take(job);
                 let time_ms = self.state.time_for(head.deadline_ms);
                 let receipt = draft(&Statement { job, time_ms, verdict: Verdict::Accepted });
                 let bytes = signed.body.len();
-                if cancel {
+                if cancel || held.is_some() {
                     // A crash between the two records would run a job that was never checked.
                     self.reserve(bytes + 4096)?;
                 }
@@ -291,6 +294,9 @@ impl<D: Disk> Worker<D> {
                     )?;
                 } else {
                     self.enqueue(job, request, task, bytes, upload);
+                }
+                if let Some(key) = held {
+                    self.pass_hold_to(job, key)?;
                 }
             }
         }

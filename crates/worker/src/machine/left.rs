@@ -395,10 +395,13 @@ impl<D: Disk> Worker<D> {
         let own = self.state.grants.values().filter(|it| it.address == user);
         for grant in Vec::from_iter(own.cloned()) {
             let mut target = self.original(job)?;
-            if let Some(key) = key.as_ref().filter(|_| self.scheduler.get(&target).is_none())
-                && let Some(Spent::Own(used)) = self.spent(&grant, key, None, None)?
-            {
-                target = used.job;
+            if let Some(key) = key.as_ref().filter(|_| self.scheduler.get(&target).is_none()) {
+                match self.spent(&grant, key, None, None)? {
+                    Some(Spent::Own(used)) => target = used.job,
+                    // One that has had its answer touches no later request.
+                    None if !self.state.jobs.contains_key(&job) => self.hold_key(&grant, key)?,
+                    _ => {}
+                }
             }
             self.hold_job(target, &grant.name)?;
         }

@@ -7,9 +7,9 @@
 //! or it may have expired. No repeat ends that.
 
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
-use crate::state::record::{Grant, Reading, Record};
+use crate::state::record::{Grant, Hold, Reading, Record, held_key};
 use sealrun_protocol::{
-    GrantId, JobId, fleet::Kind, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
+    GrantId, Hash, JobId, fleet::Kind, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
 };
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
@@ -34,29 +34,56 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn is_suspended(&self, job: JobId) -> bool {
         self.state.voucher(&job).is_some_and(|grant| grant.replaced.is_some())
-            || self.state.held.contains(&job)
+            || self.state.held.contains_key(&job)
     }
 
     /// Spares a job that the name's present key has sent or released, since a mirror that was away may
     /// bring a cancel again.
     pub(super) fn hold_job(&mut self, job: JobId, name: &str) -> Result {
         let is_older = self.state.voucher(&job).is_some_and(|it| !it.live && it.name == name);
-        if is_older { self.await_release(job) } else { Ok(()) }
+        if is_older { self.await_release(job, Hold::Cancel) } else { Ok(()) }
+    }
+
+    /// For a former key's left cancel whose key no job has yet. The name's next key may repeat the request.
+    pub(super) fn hold_key(&mut self, of: &Grant, key: &str) -> Result {
+        let has_heir = of.replaced.is_some() || self.state.grant_named(&of.name).is_some();
+        let (key, held) = (held_key(&of.name, key), &self.state.held_keys);
+        match has_heir && !held.contains(&key) && held.len() < self.config.max_keys {
+            true => self.record(Record::HeldKey(key, true)),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn held_key(&self, grant: &Grant, key: &str) -> Option<Hash> {
+        let held = &self.state.held_keys;
+        (!held.is_empty()).then(|| held_key(&grant.name, key)).filter(|it| held.contains(it))
+    }
+
+    /// It belongs in the entry that accepts the job.
+    pub(super) fn pass_hold_to(&mut self, job: JobId, key: Hash) -> Result {
+        self.await_release(job, Hold::Cancel)?;
+        self.record(Record::HeldKey(key, false))
+    }
+
+    /// Whether a repeat must wait, since a cancel of its job may have yet to be read.
+    pub(super) fn may_yet_be_held(&self, job: JobId) -> bool {
+        self.scheduler.get(&job).is_some()
+            && self.is_suspended(job)
+            && (self.journal.has_left_to_take() || !self.has_obeyed_left_cancels(0))
     }
 
     /// What a held job waits for.
     pub(super) fn explain_hold(&self, job: JobId) -> Option<String> {
-        let voucher = self.state.voucher(&job).filter(|_| self.state.held.contains(&job))?;
-        let why = match voucher.live {
-            true => "by the mirrors' clocks it had expired when the worker accepted it",
-            false => "it may be unwanted: an earlier key of that user left a cancel for it",
+        let why = match self.state.held.get(&job)? {
+            Hold::Cancel => "an earlier key of that user left a cancel for it",
+            Hold::Expiry => "by the mirrors' clocks it had expired when the worker accepted it",
         };
         self.is_set_aside(&job).then(|| format!("its user to cancel or release it, since {why}"))
     }
 
-    pub(super) fn await_release(&mut self, job: JobId) -> Result {
-        if self.scheduler.get(&job).is_some() && !self.state.held.contains(&job) {
-            self.record(Record::Held(job, true))?;
+    pub(super) fn await_release(&mut self, job: JobId, why: Hold) -> Result {
+        if self.scheduler.get(&job).is_some() && !self.state.held.contains_key(&job) {
+            self.record(Record::Held(job, Some(why)))?;
             self.narrow();
         }
         Ok(())
@@ -102,8 +129,11 @@ impl<D: Disk> Worker<D> {
         by: GrantId,
         permits: &[Permit],
     ) -> Result<Option<&'static str>> {
-        match self.state.held.contains(&job) {
+        match self.state.held.contains_key(&job) {
             true => Ok(Some("it may be unwanted, so only `sealrun release` lets it start")),
+            false if self.may_yet_be_held(job) => {
+                Ok(Some("the worker has yet to read its left cancels"))
+            }
             false => self.release(job, by, permits),
         }
     }
@@ -125,8 +155,8 @@ impl<D: Disk> Worker<D> {
             return Ok(Some("this user may no longer run its task, so it stays suspended"));
         }
         self.record(Record::Released(job, by))?;
-        if self.state.held.contains(&job) {
-            self.record(Record::Held(job, false))?;
+        if self.state.held.contains_key(&job) {
+            self.record(Record::Held(job, None))?;
         }
         if let Stage::Suspended = self.scheduler[&job].stage() {
             self.set_stage(job, Stage::Queued);

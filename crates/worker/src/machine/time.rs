@@ -11,7 +11,10 @@
 //! starts nothing whose deadline they have passed, until the clocks agree or it is restarted.
 
 use super::{Mode, Result, Worker};
-use crate::state::{clock::Skip, record::Record};
+use crate::state::{
+    clock::Skip,
+    record::{Hold, Record},
+};
 use sealrun_protocol::Address;
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, mem, time::Duration};
@@ -102,7 +105,7 @@ impl<D: Disk> Worker<D> {
         for (job, known) in Vec::from_iter(jobs.filter(|(_, it)| it.first_seq > through)) {
             let deadline_ms = self.accepted(job, known)?.head.deadline_ms;
             if self.may_be_late_for(deadline_ms) {
-                self.await_release(job)?;
+                self.await_release(job, Hold::Expiry)?;
             }
         }
         Ok(())

@@ -44,7 +44,8 @@ pub struct State {
     /// The unfinished jobs that are cancelled, and why.
     pub cancels: BTreeMap<JobId, String>,
     /// See [`Record::Held`].
-    pub held: BTreeSet<JobId>,
+    pub held: BTreeMap<JobId, record::Hold>,
+    pub held_keys: BTreeSet<Hash>,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -116,6 +117,7 @@ pub enum Subject {
     Invite(Hash),
     Release(JobId),
     Hold(JobId),
+    HeldKey(Hash),
     Permits(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
@@ -155,8 +157,13 @@ impl State {
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Permits(job, permits) => drop(self.permits.insert(*job, permits.clone())),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
-            Record::Held(job, true) => drop(self.held.insert(*job)),
-            Record::Held(job, false) => self.end_hold(*job),
+            Record::Held(job, Some(why)) => drop(self.held.insert(*job, *why)),
+            Record::Held(job, None) => self.end_hold(*job),
+            Record::HeldKey(key, true) => drop(self.held_keys.insert(*key)),
+            Record::HeldKey(key, false) => {
+                self.held_keys.remove(key);
+                self.homes.remove(&Subject::HeldKey(*key));
+            }
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
             Record::Skip(skip) => self.clock.apply_skip(*skip),
@@ -270,13 +277,16 @@ impl State {
             }
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
-            Subject::Hold(job) => self.held.contains(&job).then_some(Record::Held(job, true)),
+            Subject::Hold(job) => Some(Record::Held(job, Some(*self.held.get(&job)?))),
+            Subject::HeldKey(key) => {
+                self.held_keys.contains(&key).then_some(Record::HeldKey(key, true))
+            }
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
             Subject::Skip(to_ms) => {
- let len_ms = self.clock.skipped_to(to_ms);
- (len_ms > 0).then_some(Record::Skip(Skip { to_ms, len_ms }))
-}
+                let len_ms = self.clock.skipped_to(to_ms);
+                (len_ms > 0).then_some(Record::Skip(Skip { to_ms, len_ms }))
+            }
             Subject::OnceKeyed => {
                 Some(Record::OnceKeyed(self.once_keyed.clone(), self.keyed_until_ms.clone()))
             }
@@ -417,7 +427,7 @@ impl State {
     }
 
     fn end_hold(&mut self, job: JobId) {
-        if self.held.remove(&job) {
+        if self.held.remove(&job).is_some() {
             self.homes.remove(&Subject::Hold(job));
         }
     }
@@ -502,7 +512,8 @@ impl Subject {
             Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
-            Record::Held(job, true) => Some(Self::Hold(*job)),
+            Record::Held(job, Some(_)) => Some(Self::Hold(*job)),
+            Record::HeldKey(key, true) => Some(Self::HeldKey(*key)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),

@@ -4,6 +4,7 @@ use super::{filings::Note, ledger::KeyId, pauses::Pauses};
 use minicbor::{Decode, Decoder, Encode, data::Type, decode};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
+    coordinator::Family,
     job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
     signed::Signed,
     source::Permit,
@@ -86,9 +87,12 @@ pub enum Record {
     /// This grant vouches for a job that was suspended.
     #[n(24)]
     Released(#[n(0)] JobId, #[n(1)] GrantId),
-    /// Whether a job waits for `release`, since a former key has left a cancel for it, or it may have expired.
+    /// Why a job waits for `release`, or `None` once it has had that.
     #[n(80)]
-    Held(#[n(0)] JobId, #[n(1)] bool),
+    Held(#[n(0)] JobId, #[n(1)] Option<Hold>),
+    /// Whether the next job of a name and key is to be held. It has their [`held_key`].
+    #[n(81)]
+    HeldKey(#[n(0)] Hash, #[n(1)] bool),
     /// Why a job that could not be ended at once was cancelled.
     #[n(35)]
     Cancelled(#[n(0)] JobId, #[n(1)] String),
@@ -334,6 +338,17 @@ pub struct SpentKey {
     pub accepted_ms: Option<u64>,
 }
 
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Hold {
+    /// A former key of its user has left a cancel for it.
+    #[n(0)]
+    Cancel,
+    /// By the mirrors' clocks, it was accepted too late.
+    #[n(1)]
+    Expiry,
+}
+
 /// What keeps an ended job's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
@@ -427,4 +442,9 @@ impl Grant {
     pub fn allows(&self, task: &str) -> bool {
         self.live && (self.tasks.is_empty() || self.tasks.iter().any(|allowed| allowed == task))
     }
+}
+
+/// The same for every spelling of the key.
+pub fn held_key(name: &str, key: &str) -> Hash {
+    Hash::of(&codec::encode(&(name, Family::of(key))))
 }

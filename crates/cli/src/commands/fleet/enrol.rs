@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use sealrun_client::{Error, FleetError};
 use sealrun_protocol::Address;
 use sealrun_protocol::fleet::{Kind, Membership, Outcome, Ticket};
 use sealrun_worker::{Command, Config};
@@ -27,7 +28,8 @@ pub async fn enrol(
     let ticket = ticket.map_err(|error| failure::coded("bad_invitation", error))?;
     let ca = ca.map(std::path::absolute).transpose()?;
     let (membership, id) = (&ticket.membership, ticket.membership.party.to_string());
-    if !dir.join("identity").exists() {
+    let makes_it = !dir.join("identity").exists();
+    if makes_it {
         let relays = Relays {
             relays: ticket.relays.clone(),
             token: token.clone().or(ticket.token.clone()),
@@ -60,6 +62,11 @@ pub async fn enrol(
     let (address, worker) = (worker.address(), Arc::new(worker));
     let not_joined = || format!("{} has not joined; run this again with it", dir.display());
     let used = sealrun_client::use_ticket(&link, &ticket, worker, is_new).await;
+    if makes_it && let Err(Error::Fleet(error @ FleetError::Refused(..))) = used {
+        // Under another ticket it would not count as new, and the fleet would wait for it.
+        unmake(dir)?;
+        return Err(Error::from(error).into());
+    }
     let replica = used.with_context(not_joined)?;
     if let Some(token) = new_token {
         admin::set(dir, "token", token.into())?;
@@ -115,6 +122,17 @@ async fn check(dir: &Path, config: &Config, next: &Membership, leave_fleet: bool
          every such worker has joined, removed ones too",
         text::word(&other.fleet_name)
     )
+}
+
+/// Removes the worker that this command has made, unless somebody has started it meanwhile.
+fn unmake(dir: &Path) -> Result<()> {
+    let _lock = sealrun_worker::lock(dir)?;
+    if !dir.join("journal").try_exists()? {
+        for name in [FIRST_TICKET, "worker.toml", "identity", "owner", "worker.toml.applied"] {
+            std::fs::remove_file(dir.join(name))?;
+        }
+    }
+    Ok(())
 }
 
 /// One that has only just been started has its lock before its socket.

@@ -75,6 +75,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Grant(_)
         | Record::Released(..)
         | Record::Held(..)
+        | Record::HeldKey(..)
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
