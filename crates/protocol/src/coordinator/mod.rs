@@ -171,6 +171,9 @@ pub struct Done {
     /// No key is held or spent in the fleet. Never `Some(false)`.
     #[n(5)]
     pub is_empty: Option<bool>,
+    /// It reads a batch's deadline and version, and an upload's gap. An earlier release refuses a call with any.
+    #[n(6)]
+    pub reads_checks: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

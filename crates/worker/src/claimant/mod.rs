@@ -44,7 +44,10 @@ pub struct Claimant {
     turn: u64,
     /// The turn was not got by a batch of its own, so this may be a copy that another has replaced.
     is_turn_unproven: bool,
+    /// `None` until this coordinator has done a batch.
     round: Option<Round>,
+    /// See [`Done::reads_checks`].
+    reads_checks: bool,
     delay: Option<Delay>,
     delays: u32,
     ask_at: Duration,
@@ -145,6 +148,7 @@ impl Claimant {
             turn: 0,
             is_turn_unproven: false,
             round: None,
+            reads_checks: false,
             delay: None,
             delays: 0,
             ask_at: Duration::ZERO,
@@ -174,7 +178,7 @@ impl Claimant {
             self.put_back(flight);
         }
         self.rulings.clear();
-        self.is_upload_doubted = false;
+        (self.is_upload_doubted, self.reads_checks) = (false, false);
         (self.round, self.upload, self.delay) = (None, None, None);
         let remote = next.filter(|(_, host)| *host != self.identity.address());
         self.line = remote.map(|(_, host)| Line::new(self.identity.clone(), host, self.rng.fork()));
@@ -215,6 +219,7 @@ impl Claimant {
 
     /// For the batch that was just drafted.
     pub fn set_deadline(&mut self, deadline_ms: Option<u64>) {
+        let deadline_ms = deadline_ms.filter(|_| self.reads_checks);
         self.flight.iter_mut().for_each(|flight| flight.batch.deadline_ms = deadline_ms);
     }
 
@@ -327,7 +332,7 @@ impl Claimant {
         }
         let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
-        batch.version = Some(view.version);
+        batch.version = self.reads_checks.then_some(view.version);
         for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
             match ledger.usage(key)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
@@ -342,7 +347,7 @@ impl Claimant {
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
-        } else if self.doubts.is_empty() {
+        } else if self.doubts.is_empty() && self.round.is_some() {
             batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
             for key in batch.holds.extract_if(.., |key| self.withdrawn.remove(&Family::of(key))) {
                 // An earlier batch may have got it unheard.
@@ -400,12 +405,14 @@ impl Claimant {
             }
         }
         let workers = (left.len() <= MAX_NAMES).then(|| view.enrolments().collect());
-        Ok(Some(Upload { round, keys, workers, unstarted, has_gap: has_gap.then_some(true) }))
+        let has_gap = (has_gap && self.reads_checks).then_some(true);
+        Ok(Some(Upload { round, keys, workers, unstarted, has_gap }))
     }
 
     /// Returns why the next batch should wait.
     fn handle_done(&mut self, mut flight: Flight, done: Done, now: Duration) -> Option<Delay> {
         (self.turn, self.round) = (done.next_turn, Some(done.round));
+        self.reads_checks = done.reads_checks.is_some();
         if self.emptiness == Emptiness::Asked && flight.batch.upload.is_none() {
             self.emptiness = Emptiness::Known(done.is_empty.is_some());
         }

@@ -182,7 +182,8 @@ fn decide(
     }
     let is_idle = batch.upload.is_none() && rulings.is_empty();
     let is_empty = (is_idle && has_upload && delay.is_none() && book.is_empty()).then_some(true);
-    (judge.records, Done { next_turn, round: office.round, has_upload, delay, rulings, is_empty })
+    let (round, reads_checks) = (office.round, Some(true));
+    (judge.records, Done { next_turn, round, has_upload, delay, rulings, is_empty, reads_checks })
 }
 
 /// This host has given no key since its roster showed the next appointment.

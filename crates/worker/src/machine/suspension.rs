@@ -131,6 +131,9 @@ impl<D: Disk> Worker<D> {
     ) -> Result<Option<&'static str>> {
         match self.state.held.contains_key(&job) {
             true => Ok(Some("it may be unwanted, so only `sealrun release` lets it start")),
+            false if self.may_be_overdue(job) => {
+                Ok(Some("its 7 days may be over, so only `sealrun release` lets it start"))
+            }
             false if self.may_yet_be_held(job) => {
                 Ok(Some("the worker has yet to read its left cancels"))
             }
@@ -155,14 +158,21 @@ impl<D: Disk> Worker<D> {
             return Ok(Some("this user may no longer run its task, so it stays suspended"));
         }
         self.record(Record::Released(job, by))?;
+        self.end_hold(job).map(|()| None)
+    }
+
+    /// Puts the job back in the queue, unless its grant still suspends it.
+    pub(super) fn end_hold(&mut self, job: JobId) -> Result {
         if self.state.held.contains_key(&job) {
             self.record(Record::Held(job, None))?;
+            // Its grant may have ended while it was set aside.
+            self.narrow();
         }
-        if let Stage::Suspended = self.scheduler[&job].stage() {
+        if self.is_set_aside(&job) && !self.is_suspended(job) {
             self.set_stage(job, Stage::Queued);
             self.announce(job);
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Returns whether the name had any.
@@ -176,7 +186,7 @@ impl<D: Disk> Worker<D> {
         if self.suspended_under.is_empty() {
             return Ok(());
         }
-        let (state, mirrors_ms) = (&self.state, self.mirrors_clock());
+        let (state, mirrors_ms) = (&self.state, self.witnessed_clock());
         // The time for which the worker was off counts, if its mirrors' clocks have seen it pass too.
         let has_passed = |at: Reading| {
             let end_ms = at.time_ms + RETENTION_MS;
@@ -203,10 +213,19 @@ impl<D: Disk> Worker<D> {
 
     /// When the roster ended the identity that has this name, which may be long before the worker read it.
     fn ended_in_fleet_ms(&self, name: &str) -> Option<u64> {
+        // A local grant may be much later than the end of its user's entry.
+        self.state.fleet.followers(self.config.fleet.as_ref()?.fleet).find(|it| *it == name)?;
         let address = self.state.grant_named(name)?.address;
         let own =
             self.roster()?.parties(Kind::Person).filter(|it| it.1.addresses().contains(&address));
         own.map(|(_, it)| it.ended_ms.unwrap_or(u64::MAX)).max()
+    }
+
+    /// By this worker's clock alone, which is too little to cancel it.
+    fn may_be_overdue(&self, job: JobId) -> bool {
+        let replaced = self.state.voucher(&job).and_then(|it| it.replaced);
+        self.scheduler.get(&job).is_some()
+            && replaced.is_some_and(|at| self.state.has_passed(at.time_ms + RETENTION_MS))
     }
 
     fn jobs_of(&self, name: &str) -> impl Iterator<Item = JobId> {

@@ -7,8 +7,8 @@
 //! It also tells a wrong jump ahead from time that has really passed: no mirror's clock showed it, and
 //! this machine's has taken it back, or had been as slow before.
 //!
-//! A running worker whose clock falls behind its mirrors' moves no time, since theirs may be wrong. It
-//! starts nothing whose deadline they have passed, until the clocks agree or it is restarted.
+//! A running worker whose clock falls behind its mirrors' starts nothing whose deadline they have passed.
+//! It catches up only if that lasts, since either side may be put right.
 
 use super::{Mode, Result, Worker};
 use crate::state::{
@@ -40,6 +40,9 @@ pub struct Time {
     jump: Option<Jump>,
     /// The jobs of later entries were accepted after the mirrors last showed their clocks.
     judged_through: Option<u64>,
+    lags_since: Option<Duration>,
+    /// In this run, since its start.
+    caught_up_ms: u64,
 }
 
 /// The last jump ahead of this machine's clock.
@@ -82,7 +85,37 @@ impl<D: Disk> Worker<D> {
         let gain_ms = median(&mut times)?.checked_sub(self.state.clock.time_ms())?;
         // Mirrors that were slow, and have been put right, gain too.
         let lag_ms = gain_ms.min(self.mirrors_clock()?.checked_sub(self.now.wall_ms)?);
-        (lag_ms > LAG_MS && (times.len() > 1 || lag_ms <= DRIFT_MS)).then_some(lag_ms)
+        let most_ms = if times.len() > 1 { LONGEST_ABSENCE_MS } else { DRIFT_MS };
+        (LAG_MS..=most_ms.min(LONGEST_ABSENCE_MS - self.time.caught_up_ms))
+            .contains(&lag_ms)
+            .then_some(lag_ms)
+    }
+
+    fn catch_up_with_a_lag(&mut self) {
+        let Some(lag_ms) = self.lag_ms() else { return self.time.lags_since = None };
+        if self.now.tick >= *self.time.lags_since.get_or_insert(self.now.tick) + CORRECTION {
+            tracing::warn!(lag_ms, "by its mirrors' clocks, this machine's has stood still");
+            self.time.caught_up_ms += lag_ms;
+            self.state.clock.raise_to(self.state.clock.time_ms() + lag_ms);
+            self.state.clock.advance(self.now);
+        }
+    }
+
+    /// Once the clocks agree, each has expired or may start.
+    fn judge_late_jobs(&mut self) -> Result {
+        let late = self.state.held.iter().filter(|(_, why)| matches!(why, Hold::Expiry));
+        for job in Vec::from_iter(late.map(|(&job, _)| job).filter(|it| self.is_set_aside(it))) {
+            let deadline_ms = self.accepted(job, self.state.jobs[&job])?.head.deadline_ms;
+            if self.state.has_passed(deadline_ms) {
+                self.cancel(
+                    job,
+                    "its request had expired, but the worker's clock had stood still",
+                )?;
+            } else if self.mirrors_clock().is_some() && !self.may_be_late_for(deadline_ms) {
+                self.end_hold(job)?;
+            }
+        }
+        Ok(())
     }
 
     fn may_be_late_for(&self, deadline_ms: u64) -> bool {
@@ -116,6 +149,11 @@ impl<D: Disk> Worker<D> {
         median(&mut Vec::from_iter(self.journal.mirror_clocks(self.now).map(|(_, ms)| ms)))
     }
 
+    /// As [`Self::mirrors_clock`], unless a sole mirror has it, which may share this machine's clock.
+    pub(super) fn witnessed_clock(&self) -> Option<u64> {
+        self.journal.mirror_clocks(self.now).nth(1).and(self.mirrors_clock())
+    }
+
     /// Whether the clocks disagree on it: only the mirrors' have passed it, or only a jump that they have
     /// not seen, and that may yet be taken back.
     /// A client that is there can send a new request, so only a left one waits for long.
@@ -138,6 +176,8 @@ impl<D: Disk> Worker<D> {
     /// Journals what the next start needs to know of the time.
     pub(super) fn keep_time(&mut self) -> Result {
         self.hold_late_jobs()?;
+        self.catch_up_with_a_lag();
+        self.judge_late_jobs()?;
         let skip = self.wrong_skip();
         if !self.journal.can_commit(self.now) || !self.can_record() {
             return Ok(());

@@ -99,7 +99,6 @@ fn a_release_lasts_and_the_rest_are_cancelled_after_seven_days_of_running() {
     pause(&mut bench);
     release(&mut bench, NEW, a);
     bench.now.wall_ms += 365 * DAY.as_millis() as u64;
-    bench.mirror_ahead_ms = -365 * DAY.as_millis() as i64;
     bench.pass(6 * DAY);
     bench.restart();
     assert_eq!(bench.worker.status().suspended, 1);
@@ -112,12 +111,16 @@ fn a_release_lasts_and_the_rest_are_cancelled_after_seven_days_of_running() {
 }
 
 #[test]
-fn days_for_which_the_worker_was_off_count_if_its_mirror_has_seen_them_pass() {
+fn no_repeat_starts_a_job_whose_seven_days_passed_while_its_worker_was_off() {
     let (mut bench, [a, _]) = suspended();
     bench.now.wall_ms += 8 * DAY.as_millis() as u64;
     bench.restart();
     send(&mut bench, NEW, "A", |_| ());
-    assert!(is_cancelled(&mut bench, NEW, a));
+    assert_eq!(bench.runs(a), 0);
+    // A sole mirror may share the worker's clock, so the job is not cancelled on their word.
+    let grant = bench.card(NEW).grant.unwrap();
+    bench.ask(NEW, ClientMessage::Release(a, grant, Some(Vec::new())));
+    assert_eq!(bench.runs(a), 1);
 }
 
 #[test]

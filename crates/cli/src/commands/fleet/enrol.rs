@@ -16,6 +16,8 @@ use crate::{failure, output, text};
 
 /// Names the ticket for which the worker's identity was made.
 const FIRST_TICKET: &str = "first-ticket";
+const HAS_LEFT: &str = "the worker has used this ticket and left since, so the fleet would not wait for \
+    the keys that it has spent meanwhile. Run `sealrun fleet remove` for it, and enrol it under a new name";
 
 /// Makes a worker in `dir` unless it holds one, and has it join the ticket's fleet.
 pub async fn enrol(
@@ -68,16 +70,20 @@ pub async fn enrol(
         return Err(Error::from(error).into());
     }
     let replica = used.with_context(not_joined)?;
+    let is_awaited = replica.roster().party(membership.party).is_none_or(|it| it.is_new.is_none());
+    let line = membership.to_string();
+    // Such a worker may have left before it ever read the roster.
+    ensure!(is_awaited || config.applied.iter().all(|it| it.text.contains(&line)), HAS_LEFT);
     if let Some(token) = new_token {
         admin::set(dir, "token", token.into())?;
     }
     if let Some(ca) = new_ca {
         admin::set(dir, "ca", ca.display().to_string().into())?;
     }
-    admin::set(dir, "fleet", membership.to_string().into())?;
+    admin::set(dir, "fleet", line.into())?;
     if is_running(dir).await {
         admin::ask(dir, Command::Reload { force: false }).await.with_context(not_joined)?;
-    } else if !is_new {
+    } else if !is_new && is_awaited {
         output::note("it joins at its next start, and the fleet's reagents wait for that");
     }
     let is_left = replica.outcome() == Outcome::Left;
@@ -99,11 +105,7 @@ pub async fn enrol(
 
 /// Whatever would stop the worker from joining must show before the ticket is used.
 async fn check(dir: &Path, config: &Config, next: &Membership, leave_fleet: bool) -> Result<()> {
-    ensure!(
-        config.applied.iter().all(|it| !it.former_tickets.contains(&next.party)),
-        "the worker has used this ticket and left since, so the fleet would not wait for the keys \
-         that it has spent meanwhile. Run `sealrun fleet remove` for it, and enrol it under a new name"
-    );
+    ensure!(config.applied.iter().all(|it| !it.former_tickets.contains(&next.party)), HAS_LEFT);
     let is_running = is_running(dir).await;
     if is_running && let Value::String(why) = admin::ask(dir, Command::Misfits).await? {
         bail!("the worker would not reload its settings: {why}, or reload with --force");
