@@ -1,0 +1,8 @@
+# A repeat overtook a former key's left cancel
+
+- **Found by.** A model that reviewed the fixes to fleets.
+- **How it showed.** On a slow line, the new identity's sheet released the job before the worker had read its cancel.
+- **Cause.** Starts waited for the left cancels, but releases did not.
+- **Fix.** Until they are read, the repeat of a suspended job gets "not now".
+- **Tests.** `fleet/a-repeat-overtakes-a-former-keys-left-cancel.py`.
+- **Cost.** That wait.
