@@ -159,7 +159,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn join(&mut self, caller: Caller, secret: Secret) -> Result {
         let grant = self.state.grant_of(caller.user);
         let denial = match self.state.invites.get(&hash(secret)).cloned() {
-            Some(invite) if invite.expires_ms > self.state.clock.time_ms() => {
+            Some(invite) if !self.state.has_passed(invite.expires_ms) => {
                 let rival = self.rival(&invite.name, Some(caller.user));
                 let is_taken = rival.is_some() && rival != invite.replaces;
                 let taken = "the invitation's name belongs to somebody else now; ask for a new one";

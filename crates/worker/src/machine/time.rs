@@ -58,6 +58,8 @@ struct Jump {
 impl<D: Disk> Worker<D> {
     /// Call it before any deadline is judged. Most of the mirrors that have answered must agree.
     pub(super) fn catch_up_with_mirrors(&mut self) {
+        // This measures the jump since the last run.
+        self.wrong_skip();
         let mut times = self.times_by_mirrors();
         let own = self.state.clock.time_ms();
         if let Some(time_ms) = median(&mut times).filter(|&it| it > own + NOISE_MS) {
@@ -158,19 +160,17 @@ impl<D: Disk> Worker<D> {
     /// not seen, and that may yet be taken back.
     /// A client that is there can send a new request, so only a left one waits for long.
     pub(super) fn may_be_early_for(&self, deadline_ms: u64, is_left: bool) -> bool {
-        self.may_be_late_for(deadline_ms)
-            || self.state.clock.last_jump().is_some_and(|Skip { to_ms, len_ms }| {
-                // One that has yet to be measured may be wrong in full.
-                let jump = self.time.jump.as_ref().filter(|it| it.to_ms == to_ms);
-                let (denied_ms, seen_at) =
-                    jump.map_or((len_ms, self.now.tick), |it| (it.denied_ms, it.seen_at));
+        let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
+        let is_denied =
+            jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, seen_at, .. })| {
                 let time_ms =
-                    self.state.time_for(deadline_ms).saturating_sub(len_ms.min(denied_ms));
-                (is_left || self.now.tick < seen_at + CORRECTION)
+                    self.state.time_for(deadline_ms).saturating_sub(len_ms.min(*denied_ms));
+                (is_left || self.now.tick < *seen_at + CORRECTION)
                     && (time_ms + 1..to_ms).contains(&deadline_ms)
                     && self.state.has_passed(deadline_ms)
                     && self.mirrors_clock().is_some_and(|it| it < deadline_ms)
-            })
+            });
+        is_denied || self.may_be_late_for(deadline_ms)
     }
 
     /// Journals what the next start needs to know of the time.
