@@ -12,6 +12,9 @@ use std::{
     collections::{BTreeSet, HashMap},
 };
 
+/// Stands for a chosen identity that was revoked. The name must not go back to the one that it replaced.
+const NOBODY: Address = Address([0; 32]);
+
 /// A change of grants, and the account that must commit with it.
 #[derive(Default)]
 pub struct Change {
@@ -21,6 +24,8 @@ pub struct Change {
     /// Under the account's name.
     pub allow: Option<(Address, Vec<String>)>,
     pub account: Account,
+    /// Other entries' accounts, which must commit with it too.
+    pub others: Vec<(FactId, Account)>,
 }
 
 impl Change {
@@ -159,7 +164,7 @@ impl State {
         let present = grant.map(|grant| (grant.address, grant.tasks.clone()));
         let revoke = (present.is_some() && wanted.is_none()).then(|| account.name.clone());
         let allow = wanted.filter(|wanted| Some(wanted) != present.as_ref());
-        Change { revoke: Vec::from_iter(revoke), replace: Vec::new(), allow, account }
+        Change { revoke: Vec::from_iter(revoke), allow, account, ..Change::default() }
     }
 }
 
@@ -184,7 +189,10 @@ impl Planner<'_> {
         // Only a key that named its successor vouches for that one's queued jobs.
         let is_overruled = holder.is_some_and(|it| it != to && !person.addresses().contains(&it));
         let replace = Vec::from_iter(is_overruled.then(|| account.name.clone()));
-        let mut change = Change { replace, ..self.state.grant_change(account, Some(to), tasks) };
+        let mut change = Change {
+            replace,
+            ..self.state.grant_change(account, Some(to).filter(|&it| it != NOBODY), tasks)
+        };
         // An address has one grant, so any second one of a key that has been rotated can only end.
         let rotated = last.filter(|&it| it != address).and_then(|it| self.state.grant_of(it));
         let second = rotated.filter(|grant| !self.is_taken(&grant.name));
@@ -341,10 +349,27 @@ impl Planner<'_> {
         let earlier = earlier.filter(|_| is_replaced && revocations == Some(0));
         let account =
             Account { name, ended: true, earlier, limit, revocations, ..Account::default() };
+        let others = self.choices_to_end(person, &revoke);
         Some(match is_replaced {
-            true => Change { replace: revoke, account, ..Change::default() },
-            false => Change { revoke, account, ..Change::default() },
+            true => Change { replace: revoke, account, others, ..Change::default() },
+            false => Change { revoke, account, others, ..Change::default() },
         })
+    }
+
+    /// The live people's accounts that would let in again an identity whose grants are ending.
+    fn choices_to_end(&self, ended: &Party, names: &[String]) -> Vec<(FactId, Account)> {
+        let without_choice = |(id, person): (FactId, &Party)| {
+            let account = self.saved(id).filter(|_| person.is_live())?;
+            let stand_in = account.address.filter(|_| person.address().is_none());
+            let chosen = account.chosen.or(stand_in)?;
+            (ended.addresses().contains(&chosen) || names.contains(&account.name)).then(|| {
+                match stand_in {
+                    Some(_) => (id, Account { address: None, chosen: None, ..account.clone() }),
+                    None => (id, Account { chosen: Some(NOBODY), ..account.clone() }),
+                }
+            })
+        };
+        self.index.roster.parties(Kind::Person).filter_map(without_choice).collect()
     }
 
     fn grants_to_end(&self, person: &Party) -> impl Iterator<Item = &Grant> {

@@ -206,7 +206,7 @@ impl<D: Disk> Worker<D> {
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {
         let stays_owner = change.account.name == OWNER
             && (change.passes_on_local_grant() || self.has_named_owner());
-        let Change { revoke, replace, allow, account } = change;
+        let Change { revoke, replace, allow, account, others } = change;
         let is_saved = self.state.fleet.account(fleet, id) == Some(&account);
         if is_saved && revoke.is_empty() && replace.is_empty() && allow.is_none() {
             return Ok(());
@@ -225,7 +225,9 @@ impl<D: Disk> Worker<D> {
                 self.make_owner(address)?;
             }
         }
-        self.record_for_fleet(fleet::Record::Account(fleet, id, account))
+        let mut accounts = others.into_iter().chain([(id, account)]);
+        accounts
+            .try_for_each(|(id, it)| self.record_for_fleet(fleet::Record::Account(fleet, id, it)))
     }
 
     /// Unless an owner was named on the worker, it is an administrator.

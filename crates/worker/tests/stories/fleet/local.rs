@@ -283,3 +283,23 @@ fn a_member_cannot_change_keys_behind_the_rosters_back() {
     let answer = bench.ask(BOB, rotate);
     assert!(matches!(&answer[..], [WorkerMessage::Denied(why)] if why.contains("its fleet")));
 }
+
+#[test]
+fn a_chosen_identity_that_the_fleet_revokes_stays_out_and_so_does_the_one_that_it_replaced() {
+    for (is_invited, has_lapsed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut bench, mut admin) = fleet();
+        if is_invited {
+            publish(&mut bench, &mut admin, |edit| edit.invite("bob", &terms(true)).map(drop));
+        }
+        replace(&mut bench, "bob", OTHER);
+        if has_lapsed {
+            publish(&mut bench, &mut admin, |edit| edit.disallow("bob", None));
+        }
+        let address = bench.users[OTHER].address().to_string();
+        admin.edit(&mut bench, |edit| edit.revoke(&address).unwrap());
+        publish(&mut bench, &mut admin, |edit| edit.allow(Grant::of_all("bob")));
+        assert_eq!([BOB, OTHER].map(|user| bench.card(user).grant), [None; 2]);
+        replace(&mut bench, "bob", BOB);
+        confirm_name(&mut bench, "bob", BOB);
+    }
+}
