@@ -1,0 +1,29 @@
+"""A worker's machine loses power amid a sheet of short jobs. CONTROL=1 gives their task its own `slots`."""
+
+from sites import *
+
+ROWS = 100
+
+
+def case_only_jobs_that_had_a_slot_are_interrupted():
+    # Only jobs that prove short are started ahead.
+    outrank_other_scripts()
+    with Rig() as rig:
+        command = ["sh", "-c", f"echo $0 >> {rig.counter}; sleep 0.05", "{n}"]
+        task = f'[tasks.quick]\ncommand = {json.dumps(command)}\nparams.n = {{ type = "int" }}\n'
+        task += "slots = 4\n" if os.environ.get("CONTROL") else ""
+        rig.add_worker("w", rig.add_user(), urls=Line(rig, rtt_s=0.3).urls, tasks=task)
+        stop(rig), start_under(rig, "w", rig.folders["w"], *OTHER_MACHINE)
+        sheet = rig.sheet(["worker,task,key,n", *(f"w,quick,K{n},{n}" for n in range(ROWS))])
+        batch = rig.spawn("batch", "batch", sheet, "--wait", "200s")
+        until(lambda: len(rig.starts()) >= ROWS / 2, "half of the jobs", 90)
+        rig.kill("w")
+        (ram := rig.dir / "ram").mkdir()
+        rig.start_worker("w", {"SEALRUN_RUNTIME_DIR": str(ram)})
+        need(batch.wait() != 14, "the sheet has not ended")
+        never_ran = ROWS - len(rig.starts())
+        slots = rig.job("worker", "status", "--dir", "w")["slots"]
+        need(never_ran <= slots, f"{never_ran} jobs ended without having run")
+
+
+main(globals())

@@ -1,0 +1,35 @@
+"""A worker and the two holders of its small result lose their disks. CONTROL=1 spares one holder."""
+
+from steps import *
+
+SIZE = 50_000
+
+
+def stored(rig, node):
+    """Room that is only set aside reads as zeros."""
+    files = (it for it in (rig.dir / f"relay{node}/mirror").rglob("*") if it.is_file())
+    return sum(len(it.read_bytes().replace(b"\0", b"")) for it in files)
+
+
+def case_a_confirmed_result_lasts_while_one_mirror_does():
+    with Rig(relays=3) as rig:
+        rig.add_worker("w", rig.add_user())
+        second_machine(rig)
+        rig.cli("submit", "w", "reagent", "tag=FC1", f"bytes={SIZE}", "--key", "FC1")
+        until(lambda: rig.job("status", "w/FC1")["state"] == "succeeded", "the outcome")
+        time.sleep(15)
+        rig.kill("w")
+        sizes = [stored(rig, node) for node in range(3)]
+        holders = [node for node in range(3) if sizes[node] > min(sizes) + SIZE / 2]
+        expect_set_up(len(holders) == 2, f"the result has {len(holders)} holders")
+        lost = holders[:1] if os.environ.get("CONTROL") else holders
+        for node in lost:
+            rig.kill(f"relay{node}"), shutil.rmtree(rig.dir / f"relay{node}")
+        for node in lost:
+            rig.start_relay(node)
+        lose_the_workers_disk(rig)
+        done = rig.cli("fetch", "w/FC1", "--out", "out", "--wait", "30s", user="laptop", ok=False)
+        need(rig.intact("FC1", "out"), f"the result is gone: {done.stderr.strip()[-150:]!r}")
+
+
+main(globals())
