@@ -1,0 +1,164 @@
+# What became of the known bugs
+
+These are the failures that were known of ddc48bfc, and the exceptions that its documents made to its promises. Bugs that testers have found
+since have pages in [bugs](bugs) or are [expected failures](../testing/regressions/expected-failures.txt), and tests that failed now and then
+have [their own page](steady-ci.md). A bug that was mended in part has a row for each part.
+
+**No fix known** gives an argument that nobody else has tried to refute yet, so those bugs still count as open. A linked script asserts what
+should hold, and so fails. It may show only one of its row's cases.
+
+## A second run
+
+| What happens | End |
+|---|---|
+| `rsync` or `cp` puts an older outbox over a newer one, or cloned machines overwrite each other's. | [Fixed](names-for-contents.md). |
+| `rsync --delete` takes requests out of a home, and keyless work runs again. | **No fix known.** It restores a backup, and leaves no trace in the home. [Script](../testing/regressions/limits/rsync-with-delete-runs-a-keyless-row-again.py). |
+| An outdated list of tasks lets a home send a reagent to a second worker. | [Fixed](bugs/a-left-reagent-runs-on-two-workers-by-an-old-card.md). |
+| A single keyed job that is open on one worker goes to a second. | [Fixed](bugs/an-open-keyed-job-goes-to-a-second-worker.md). |
+| Two homes send one key to workers that share no fleet. | **No fix known.** Nobody sees both requests. [Script](../testing/regressions/limits/a-key-runs-on-two-workers-that-share-no-fleet.py). |
+| Two machines send the same keyless work between synchronisations. | Allowed by the brief. They are two requests. |
+| A person asks for a second run, as by `--again`, `forget-keys`, `fleet free`, `--without` or a wrong `vouch`. Or a task repeats its own effect. | Allowed by the brief. No accepted job starts twice. |
+| A worker and all its mirrors go back to snapshots, and reboot. | **No fix known.** Every witness has gone back. [Script](../testing/regressions/limits/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py). |
+| A worker's disk is lost or restored while a mirror lies, or has gone back with its memory. | **No fix known.** No honest witness is left. [Script](../testing/regressions/limits/a-mirror-that-went-back-unseen-lets-a-key-run-twice.py). |
+| A mirror's old disk returns to a machine that has not rebooted, or its clone runs only while it is off. | **Open.** No script. |
+| Two copies of a worker both run a job without `require_key`, after mirrors were lost or restored. | **Open.** [Script](../testing/regressions/limits/two-copies-run-a-job-that-is-no-reagent-twice.py). With one mirror restored and rebooted, the job waited instead. |
+| Two mirrors are lost in a handover, and the worker is later restored while its new set is silent. | **Open.** No script. [The model](handover-model.md) has a trace. |
+| A whole-disk clone starts a job on the instrument that its cut-off original still drives. | **No fix known.** It cannot tell that from a reboot. [Script](../testing/regressions/limits/a-cloned-machine-drives-its-cut-off-originals-instrument.py). |
+| At a fleet's upgrade from 0.4.0, the relay hides a worker whose ticket was withdrawn, and its keys run again. | **Open.** No script. [The model](coordinator-model.md) has a trace. |
+| A reload confirms a new `require_key` before the coordinator has that task's keys. | [Fixed](bugs/a-key-runs-again-after-a-reload-has-added-require-key.md). |
+| A restart, with no such command, adds `require_key` or a `fleet` line. Earlier keys can run elsewhere until their upload. | **Open.** [Script](../testing/regressions/limits/a-key-runs-again-after-a-start-has-added-require-key.py). |
+| The coordinator's host goes back while a mirror lies or is old unseen, and gives out spent keys. | **Open.** No script. |
+| Two spellings of a key differ by more than eight zeros. | **Open.** [Script](../testing/regressions/limits/a-key-that-lost-nine-zeros-runs-twice.py). |
+| An earlier release's key, such as `fC3x` or `40.000`, is respelt. | **No fix known.** Only its hash is left. No script. |
+
+## A loss
+
+| What happens | End |
+|---|---|
+| The all-clear comes just after another node has died. | [Fixed](bugs/three-all-clears-come-within-a-second-of-power-offs.md). |
+| `worker retire` and `stop --wait` count a copy that has rotted. | [Fixed](bugs/one-flipped-bit-passes-retire-and-the-all-clear.md). |
+| The all-clear and a drain count such a copy until something reads it. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
+| A dishonest mirror gives another false pieces, which count as a copy. | **Open.** No script. |
+| A result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
+| Two restored former members confirm a slow worker's commit, which is then lost with its disk. | **Open.** No script. |
+| A mirror takes damage after a power cut for a torn write, and goes back by one sync. | **Open.** No script. |
+| A backup from before a move to a lab's own mirrors cannot find them once the relay has lost every disk. | **Open.** No script. |
+| A left job never runs after two of three disks are lost. | **No fix known.** A copy of its worker may have run it, and no witness is left. [Script](../testing/regressions/limits/left-job-is-lost-with-two-disks.py). |
+| `resume` does not send a left request that its only mirror has lost. | [Fixed](bugs/resume-does-not-send-a-left-request-that-was-lost.md). |
+| `rotate-key` voids a left cancel that only silent mirrors have. | [Fixed](bugs/rotate-key-during-a-labs-outage-voids-a-left-cancel.md). |
+| A reboot or `stop --kill` loses the logs that a full disk could not take. | **Open.** [Script](../testing/regressions/limits/a-kill-on-a-full-disk-loses-a-jobs-logs.py). |
+| A worker's disk is lost before a result has reached the mirrors. | **No fix known.** Copying takes time and room. Nobody had the outcome. No script. |
+| A worker's disk and most of its mirrors go together, with results and spent keys. | **No fix known.** No record need be left. No script. |
+| The host reclaims a vanished worker's results within 7 days. | **No fix known.** The host owns those disks. No script. |
+| A keyless result goes after 7 days, or sooner by its user's or owner's word. A later question gets `unknown`. | Allowed by the brief. It asks for 7 days, and a bounded journal. |
+
+## A wrong answer
+
+| What happens | End |
+|---|---|
+| Under load, expired requests ran after a worker's clock had jumped ahead and back. | **Open.** No script. [Those runs](test-runs.md) are untraced, and were not repeated after [the fixes to clocks](worker-time.md). |
+| A host hides time, and a worker's clock goes back. Requests are then accepted that much too late. | **Open.** No script. |
+| A worker forgives only its clock's last jump, so left jobs are refused as expired. | [Fixed](bugs/slow-clock-that-is-put-right-voids-left-jobs-and-cancels.md). |
+| So they are after a jump that is put right only after a restart. | **Open.** No script. It was not tried after the fixes to clocks. |
+| A job succeeds after its files were written, deleted or restored under it, as by plain `cp` or within 100 ms. | **No fix known.** Linux does not tell an unprivileged shim who wrote. [Script](../testing/regressions/limits/a-restore-with-plain-cp-succeeds.py). |
+| A restore goes unseen in a job with too many files, or with no inotify instance. | **Open.** No script. |
+| A job succeeds with lines missing after its run folder was renamed and renamed back. | [Fixed](bugs/a-run-folder-that-is-renamed-back-succeeds-with-lines-missing.md). |
+| A job succeeds after SIGTERM to a compressor behind a shell's pipe, or after a daemon was stopped with one of `outputs` open. | [Fixed](bugs/a-terminated-compressor-succeeds-with-an-empty-file.md). |
+| An outsider's SIGTERM to another writer passes for the task's own. The outcome names that writer. | **No fix known.** The shim cannot learn who signalled. No script. |
+| A writer with a listed daemon's name is stopped, and `outputs` does not name its file. | **Open.** [Script](../testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py). |
+| A background helper crashes, its shell reaps it, and the job succeeds. | **No fix known.** Only the shell learns how it ended. [Script](../testing/regressions/limits/failed-helper-that-the-shell-reaps-succeeds.py). |
+| A shutdown reaches a task before its shim, and the cut run succeeds. | **Open.** [Script](../testing/regressions/limits/shutdown-that-reaches-the-task-first-succeeds.py). |
+| A task hides a failure behind exit code 0. A result lacks special files, outside links and scratch. | Allowed by the brief. The first is outside the broker, and the outcome tells of the second. |
+| A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **No fix known.** The shim cannot learn who signalled, or whether a helper has finished. [Script](../testing/regressions/limits/term-then-kill-of-a-helpers-group-fails-the-job.py). |
+| A sound task that returns to a checkpoint, or remakes its folder, is `interrupted`. | **No fix known.** Its own writes look like a restore. [Script](../testing/regressions/limits/a-task-that-returns-to-a-checkpoint-is-interrupted.py). |
+| A restore of a worker's folder interrupts jobs whose run folder lies inside it. | Allowed by the brief. The outcome is true. |
+| After the loss of a worker's disk and most mirrors, a job can get a second outcome. | **Open.** No script. |
+| After that loss, an accepted job ends `unknown`. | **Open.** [Script](../testing/regressions/limits/an-accepted-job-gets-no-outcome-after-three-disks.py). |
+| A power cut interrupts up to 1,024 short jobs that never ran. | **No fix known.** No witness outlasts it. Starting fewer ahead would narrow this, and cost throughput. [Script](../testing/regressions/limits/a-power-cut-interrupts-short-jobs-that-never-ran.py). |
+| So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** No script. |
+| After a crash, only the lab knows whether an `interrupted` job used its reagent. | Allowed by the brief. A start and its record cannot be one step. |
+| A finished task is `interrupted` by a crash while its output is hashed. | **Open.** No script. |
+| A worker's queue ends `interrupted` after a reclaim, or after its mirrors were lost while its machine stayed up. | [Fixed](bugs/a-reclaim-ends-a-returning-workers-queue-as-interrupted.md). |
+| So it does if the mirrors' disks were lost and the worker has rebooted. | **No fix known.** Its folder could be a backup whose queue has run. [Script](../testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py). |
+| One of two mirrors is lost and the other reboots. The queue waits for the owner. | **No fix known.** No witness is left. [Script](../testing/regressions/limits/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py). |
+| `--leave` confirms a request that was refused unheard. | [Fixed](bugs/leave-confirms-a-request-that-was-refused-unheard.md). |
+| Undoing a row's correction after `--again` gives the first run's jobs. | Not reproduced. A tester tried it on ddc48bfc. The steps were not recorded. |
+| A user with a new grant submits while the worker is off, and is refused as revoked. | **Open.** [Script](../testing/regressions/limits/a-job-left-under-a-new-grant-is-refused.py). |
+| The documents disagree on a repeated sheet's time, logins on loopback, and how many users mirrors serve. | **Open.** No script. |
+
+## Access
+
+| What happens | End |
+|---|---|
+| A recovery of the coordinator undoes a `rotate-key`, with an honest relay. | [Fixed](bugs/a-recovery-undoes-rotate-key-with-an-honest-relay.md). |
+| It does so if the relay hides the change. | **Open.** [Script](../testing/regressions/fleet/recovery-misses-a-hidden-change-of-key.py). |
+| A removed administrator makes mirrors refuse the others' changes. | **Open.** [Script](../testing/regressions/fleet/removed-administrator-blocks-bulletins.py). |
+| She goes on reading the roster, and with a dishonest relay can recover the coordinator. | **Open.** No script. |
+| A dishonest relay hides a revocation for 72 hours, or a left one for good. | **No fix known.** It is the only path for news. [Script](../testing/regressions/limits/relay-that-hides-a-roster-lets-a-revoked-person-run.py). |
+| A replaced coordinator goes on confirming its old roster, or a host has an expired edit taken. | **Open.** No script. |
+| A fleet's worker can block or free keys, its coordinator can give one out twice, and an administrator can read any result. | Allowed by the brief. It distrusts only the relay. |
+| Past members can test guesses of the keys of 0.3.0 and 0.4.0. | **Open.** No script. |
+| A relay that is dialled on loopback passes a login on to another. | **Open.** [Script](../testing/regressions/limits/a-relay-on-loopback-passes-a-login-on.py). |
+| Outside the systemd unit, a task sees other jobs' arguments. | **Open.** [Script](../testing/regressions/limits/task-sees-another-jobs-arguments.py). |
+| There a task can also signal its worker, change its files' modes, and read the account's other secrets. | **Open.** [Script](../testing/regressions/limits/a-task-can-kill-its-worker.py). |
+| A dishonest mirror, one restored with its memory, or a cut-off clone serves what was revoked or deleted. | **No fix known.** It has the bytes, and need not hear the news. No script. |
+| A revocation is forgotten if it could not be saved, or in a new epoch on an old disk. A download outlasts one by 30 s. | **Open.** [Script](../testing/regressions/limits/a-restart-forgets-a-revocation-on-a-full-disk.py). |
+| A stolen key acts as its owner, and opens recorded traffic. A worker's cannot be changed. | Allowed by the brief. It distrusts only the relay. |
+| A token's holder can pass its rate by downloads and policies. Scrapes of metrics have no limit. | **Open.** No script. |
+| Any user can spend a reagent's key for everybody, or fill the ledger of keys. | **Open.** No script. |
+| Cancels with far deadlines grow the journal without bound. | **Open.** [Script](../testing/regressions/known/cancels-with-far-deadlines-stay-in-the-journal.py). |
+| A journal has one key for life, good for about 2³² entries. A resumed snapshot can repeat its nonces. | **Open.** No script. |
+
+## A wait or a hang
+
+| What happens | End |
+|---|---|
+| The journal stalls for over 1 s in the flood. | **Open.** [Script](../testing/regressions/core/journal-stalls-in-the-flood.py). |
+| The relay can stop new work, delay a cancel and see who talks to whom. Nothing starts without a quorum and room. | Allowed by the brief. A relay's faults may delay or refuse. |
+| A fleet's reagents wait while its coordinator is off, and all its jobs do after 72 hours. | **Open.** [Script](../testing/regressions/limits/a-fleet-waits-while-its-coordinator-is-off.py). |
+| A move of the coordinator overtakes another, and waits for good. | [Fixed](bugs/two-moves-at-once-stop-the-fleets-reagents.md). |
+| After a recovery, reagents wait for every worker, ticket and administrator. Only a waiver ends some of those waits. | **Open.** No script. |
+| One node is down, and another reboots in good order. Reagents, starts and results wait. | **Open.** [Script](../testing/regressions/limits/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py). |
+| The same follows a power cut of that node. | **No fix known.** It looks like a restore. No script. |
+| Mirrors seal a journal that they already lack the room to hand over. | [Fixed](bugs/full-mirrors-seal-a-journal-that-they-cannot-hand-over.md). |
+| A disk fills just after a seal, and nothing commits until it has room. | **Open.** No script. The seeds 9104787 and 9106907 showed such a wait before that fix. |
+| Mirrors hand a journal to one that its owner declared dead, and repair none while a member is silent. | **Open.** No script. |
+| No all-clear comes for a short journal of 0.4.0, a mixed set of mirrors, a cluster of two, or a restored former member. | **Open.** No script. |
+| A holder that missed a compaction serves no large result until its worker is back. | [Fixed](bugs/a-holder-that-missed-a-compaction-blocks-a-repair.md). |
+| It still waits for another holder, and no mirror serves a small result while it is behind a deletion. | Allowed by the brief. A node catches up before it answers. |
+| A lab's own mirrors end a grant that was renewed while the worker is off. | **Open.** [Script](../testing/regressions/fleet/own-mirrors-end-a-renewed-grant.py). |
+| After `rotate-key`, a step that another machine sent waits, and only one home can collect from an absent worker. [The parked work](parked-work.md) has that wait too, and its page accounts for its other bugs. | **Open.** [Script](../testing/regressions/limits/a-step-waits-for-good-after-rotate-key.py). |
+| A new worker waits for every node, and one with two mirrors for both. | **Open.** [Script](../testing/regressions/limits/a-new-worker-waits-for-every-node.py). |
+| A power cut during a commit pauses a task with one slot. | **Open.** [Script](../testing/regressions/known/a-power-cut-in-a-commit-pauses-an-instrument.py). |
+| A worker whose run folder was deleted starts nothing until its restart. | **Open.** [Script](../testing/regressions/limits/a-worker-whose-run-folder-was-deleted-starts-nothing.py). |
+| A forgotten daemon holds its job's slot for an hour. | **Open.** No script. |
+| A job never ends if its old disk dies after a move. | [Fixed](bugs/a-job-never-ends-if-its-old-disk-dies-after-a-move.md). |
+| A job waits for a hung share in its `PATH`. | Allowed by the brief. It costs only time, and [a cancel ends it](bugs/a-hung-share-in-path-holds-a-job.md). |
+| After a reboot, a home on a full disk cannot be read. | **Open.** [Script](../testing/regressions/known/a-full-home-cannot-be-read-after-a-reboot.py). |
+| A command that is suspended, or forked and killed, at the wrong moment holds up others in its home. | **Open.** No script. |
+| About 40 lines of the largest inline inputs fill the queue's reserve. | **Open.** No script. |
+| A result waits for room that queued inputs hold, on a full disk or under `--storage`. A reagent starts although a new mirror's quota is too small. | **Open.** No script. |
+| Repeating a keyed sheet from a new home takes the client more than linear time. | **Open.** No script. |
+| A node that is cut off from all others passes `/readyz`. | **No fix known.** It may be the last one alive. [Script](../testing/regressions/limits/node-cut-off-from-all-stays-ready.py). |
+| `--wait` does not end a command whose output nobody reads. | **No fix known.** A slow reader looks like a dead one. [Script](../testing/regressions/limits/stalled-reader-outlasts-wait.py). |
+| On thin lines, newcomers wait and results cross several times. | **Open.** No script. |
+| Throughput, newcomers' receipts, repairs and a large coordinator's restart miss [their goals](../docs/performance.md). | **Open.** No script. |
+| A result has at most 20 GiB and about 300,000 files, and no job moves to another worker. | Allowed by the brief. Its results have up to 2 GB. The larger target is missed. |
+| On exFAT, `--out` checks for overwriting in two steps. On a disk without links it saves the files and then fails. | Allowed by the brief. No result is lost. |
+
+## Unexplained, or unchecked
+
+| What happens | End |
+|---|---|
+| `resume` left expired requests `pending` for 40 s. | Not reproduced. A tester tried it with lost messages. At 30% loss, one `resume` took 40 s. |
+| A restored worker with a wrong clock answered new requests with `unknown`. | **Open.** No script. |
+| Two small disks stayed at 1% while a large one reached 89%. | **Open.** No script. |
+| A mutant that never reads a kept left cancel again survived. | **Open.** No script. |
+| After a fleet's revocation, a local `allow` and a replacement, the old key kept a grant. | Not reproduced. A tester tried that sequence, but not from 0.2.0, where it was seen. |
+| Workers took another cluster's mirrors, and lost them with no warning. | Not reproduced. A tester tried it on ddc48bfc, which [has a warning](bugs/a-worker-that-met-another-cluster-stalls.md). |
+| Blobs starved a mirror's thread in 4 of 17 floods. | **Open.** No script. |
+| The fleet's tests became [weaker](review-of-changed-tests.md). | **Open.** No script. Half of the storms harm a node's disk again, and some end with no administrator. The rest was not checked. |
+| Untried since the redesign: the flood's full outage, separate machines, a real NFS server and macOS. The model of handovers has no liars, trims or quotas. Moved mutants were not run again, and CI builds no release profile. | **Open.** No script. |
+| Mirrors grow in an idle week, in the seeds 9100987, 9102627 and 9105447. | **Open.** No script. |
+| Small jobs were too slow beside the download of 2 GB, on a shared machine. | Not reproduced. A second run, on a quiet machine, passed. |
+| One of 36 load generators hung on 0.4.0 after its jobs had ended. | **Open.** No script. |
