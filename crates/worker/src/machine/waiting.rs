@@ -92,6 +92,7 @@ impl<D: Disk> Worker<D> {
             let is_queued = |it: &Active| matches!(it.stage(), Stage::Queued) && it.task() == name;
             let mut lent =
                 self.space.promised_to(|job| self.scheduler.get(job).is_some_and(is_queued));
+            lent = lent + self.room_of_later_steps(name);
             // Only running the queue frees what its inputs hold, so one result may overdraw by that.
             if least.room.mirrors > self.journal.blob_room()
                 && self.space.promised().mirrors == 0
@@ -122,6 +123,21 @@ impl<D: Disk> Worker<D> {
         }
         self.scheduler.job_mut(job).promise = promise;
         Ok(())
+    }
+
+    /// What other tasks' queued steps are promised for their results. They can run in turn, so only
+    /// the largest need stay free.
+    fn room_of_later_steps(&self, but_for: &str) -> Room {
+        let steps = self
+            .space
+            .jobs_with_promises()
+            .filter_map(|job| Some((job, self.scheduler.get(&job)?)));
+        let steps =
+            steps.filter(|(_, it)| matches!(it.stage(), Stage::Queued) && it.task() != but_for);
+        let results = Vec::from_iter(
+            steps.map(|(job, _)| (self.sources.room_to_start(&job) - self.inputs_room(job)).disk),
+        );
+        Room::on_disk(results.iter().sum::<u64>() - results.iter().max().unwrap_or(&0))
     }
 
     /// For small things, which need no room of their own but must not take anybody's.

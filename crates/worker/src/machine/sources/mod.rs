@@ -100,6 +100,11 @@ impl Sources {
         Room::on_disk(extents.map(|it| sealed(it.file_bytes)).sum())
     }
 
+    /// What a job that has fetched pieces is promised for its inputs as files, and for its result.
+    pub fn room_to_start(&self, job: &JobId) -> Room {
+        self.jobs.get(job).and_then(|it| it.room).unwrap_or_default()
+    }
+
     /// What is owed to a job that has not started.
     pub fn promise(&self, job: &JobId) -> Room {
         let Some(room) = self.jobs.get(job).and_then(|it| it.room) else { return Room::default() };

@@ -83,6 +83,10 @@ impl Space {
         self.promises.get(job).copied().unwrap_or_default()
     }
 
+    pub fn jobs_with_promises(&self) -> impl Iterator<Item = JobId> {
+        self.promises.keys().copied()
+    }
+
     /// The sum of what these jobs are owed.
     pub fn promised_to(&self, is_chosen: impl Fn(&JobId) -> bool) -> Room {
         let chosen = self.promises.iter().filter(|(job, _)| is_chosen(job));
