@@ -6,9 +6,9 @@
 
 **Cause.** An orphan was judged by its own name alone.
 
-**Fix.** For a task with `daemons`, each look notes who runs under whom. A daemon's orphan is still waited for, but its
-end fails nothing unless it was seen to write a file of the result. Stopping it at once would be unsafe: with `daemons =
-["R"]`, the main script's own background writer is a daemon's child too.
+**Fix.** For a task with `daemons`, each look notes who runs under whom. A daemon's `sleep` is covered, and so is a
+child that a signal ends together with it. Any other that outlives it is judged as before, since [covering more was
+unsafe](a-daemons-failed-writer-succeeds-with-a-cut-file.md).
 
 **Cost.** The shim reads such a task's whole tree of processes ten times a second.
 

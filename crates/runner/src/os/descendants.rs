@@ -173,13 +173,12 @@ fn writing(top: Pid, out: &Path, outputs: &[String]) -> Writing {
     let (mut all, mut pending) = (Writing::default(), vec![top]);
     while let Some(pid) = pending.pop() {
         pending.extend(children_of(pid));
-        let (files, from_a_pipe) = procfs::written_files(pid);
+        let (files, from_a_pipe) = procfs::written_files(pid, out);
         // Or a helper that its script has stopped would be judged by how soon it got a core.
         if procfs::awaits_one_of(pid, &STOP_SIGNALS) {
             continue;
         }
-        for file in files.iter().filter_map(|it| it.strip_prefix(out).ok().filter(|_| it.is_file()))
-        {
+        for file in files.iter().filter_map(|it| it.strip_prefix(out).ok()) {
             let an_output = outputs.iter().any(|it| crate::outputs::covers(it, file));
             all |= Writing { any_file: true, an_output, from_a_pipe };
         }

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 use rustix::process::Pid;
 
 use crate::verdict::SSH_MASTER;
@@ -52,17 +52,35 @@ pub(super) fn name(pid: Pid, last_name: Option<&String>) -> String {
     last_name.filter(|it| title.is_empty() && *it == SSH_MASTER).cloned().unwrap_or(name)
 }
 
-/// What a process has open for writing, but for what takes its standard error, and whether its
-/// input is a pipe. Only names are read, since a file may be on a share that hangs.
-pub(super) fn written_files(pid: Pid) -> (Vec<PathBuf>, bool) {
+/// The regular files in `folder` that a process has open for writing, but for one that takes its
+/// standard error. If there are any, also whether its input is a pipe, or it reads a named one.
+pub(super) fn written_files(pid: Pid, folder: &Path) -> (Vec<PathBuf>, bool) {
     let dir = live_thread(pid).unwrap_or_else(|| format!("/proc/{pid}").into()).join("fd");
     let [input, errors] = ["0", "2"].map(|number| dir.join(number).read_link().ok());
     // A link's mode says how its file was opened.
-    let is_written = |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.mode() & 0o200 != 0);
-    let open = fs::read_dir(&dir).into_iter().flatten().flatten().filter(is_written);
-    let files = open.filter_map(|it| it.path().read_link().ok());
-    let has_pipe = input.is_some_and(|it| it.to_string_lossy().starts_with("pipe:"));
-    (files.filter(|it| Some(it) != errors.as_ref()).collect(), has_pipe)
+    let open_for = |mode: Mode| {
+        let links = fs::read_dir(&dir).into_iter().flatten().flatten();
+        let links =
+            links.filter(move |it| it.metadata().is_ok_and(|it| it.mode() & mode.bits() != 0));
+        links.filter_map(|it| Some((it.path(), it.path().read_link().ok()?)))
+    };
+    let written = open_for(Mode::WUSR).filter(|(link, name)| {
+        name.starts_with(folder)
+            && Some(name) != errors.as_ref()
+            && leads_to(link, FileType::RegularFile)
+    });
+    let files = Vec::from_iter(written.map(|(_, name)| name).filter(|it| it.exists()));
+    let has_pipe = !files.is_empty()
+        && (input.is_some_and(|it| it.to_string_lossy().starts_with("pipe:"))
+            || open_for(Mode::RUSR)
+                .any(|(link, name)| name.is_absolute() && leads_to(&link, FileType::Fifo)));
+    (files, has_pipe)
+}
+
+/// It asks no file server, since that may hang.
+fn leads_to(link: &Path, kind: FileType) -> bool {
+    let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE);
+    found.is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()) == kind)
 }
 
 /// Whether it has been sent one of these signals, and has yet to take it or to die of it.

@@ -66,7 +66,7 @@ impl Verdict {
 
     /// The programs that keep the job from ending, now that its command has exited.
     pub fn awaited(&self) -> Option<String> {
-        let names = self.names_left(|it| !self.orphans.is_daemon(&it.name));
+        let names = self.undeclared();
         (!names.is_empty() && !self.is_stopping).then(|| list(&names))
     }
 
@@ -125,7 +125,7 @@ impl Verdict {
 
     /// A process has ended that nothing in the task waited for, so only the shim sees how.
     pub fn handle_helper_exit(&mut self, orphan: Orphan, status: Status, now: Duration) {
-        let (weight, name) = (self.orphans.handle_end(&orphan, now), orphan.name);
+        let (weight, name) = (self.orphans.handle_end(&orphan, status, now), orphan.name);
         if self.is_stopping || weight == Weight::None || status == Status::Code(0) {
             return;
         }

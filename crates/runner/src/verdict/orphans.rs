@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
+use super::Status;
+
 /// Processes that are signalled together end within this long of each other.
 const TOGETHER: Duration = Duration::from_millis(250);
 /// A longer gap between two looks means that the shim stood still, and its job probably did too.
@@ -108,11 +110,13 @@ impl Orphans {
         AGENTS.contains(&name) || self.rules.daemons.iter().any(is_it)
     }
 
-    /// A daemon covers its children, unless one that it has left behind writes a result.
+    /// Any other child that a daemon leaves behind may be writing a result.
     pub fn is_covered(&self, orphan: &Orphan) -> bool {
-        let has_written = self.seen.get(&orphan.pid).is_some_and(|it| it.has_written.any_file);
-        self.is_daemon(&orphan.name)
-            || !has_written && orphan.ancestors.iter().any(|it| self.is_daemon(it))
+        self.is_daemon(&orphan.name) || orphan.name == "sleep" && self.is_daemons_child(orphan)
+    }
+
+    fn is_daemons_child(&self, orphan: &Orphan) -> bool {
+        orphan.ancestors.iter().any(|it| self.is_daemon(it))
     }
 
     pub fn left(&self) -> &[Orphan] {
@@ -138,9 +142,7 @@ impl Orphans {
         if self.exited_at.is_some() && !is_held {
             self.waited += gap.min(LONGEST_GAP);
         }
-        // A child that a daemon has left behind gets its time, since it may yet write a result.
-        let are_daemons =
-            !self.left.is_empty() && self.left.iter().all(|it| self.is_daemon(&it.name));
+        let are_daemons = !self.left.is_empty() && self.left.iter().all(|it| self.is_covered(it));
         self.only_daemons_since = are_daemons.then(|| self.only_daemons_since.unwrap_or(now));
     }
 
@@ -156,15 +158,16 @@ impl Orphans {
     /// Linux does not say who sent a signal. But a script stops its helpers as it exits, or together
     /// with their parents, so one that had been running alone was stopped by something else, for
     /// all we know. Whoever stops a compressor cuts its file.
-    pub fn handle_end(&mut self, orphan: &Orphan, now: Duration) -> Weight {
-        let (Seen { first, last, has_written }, is_covered) =
-            (self.seen_of(orphan.pid, now), self.is_covered(orphan));
+    pub fn handle_end(&mut self, orphan: &Orphan, status: Status, now: Duration) -> Weight {
+        let Seen { first, last, has_written } = self.seen_of(orphan.pid, now);
         self.seen.remove(&orphan.pid);
         let grace = self.rules.stop_grace;
         let is_with_parent = last - first < TOGETHER.min(grace);
         let is_with_command = |exit| first + TOGETHER >= exit && now <= exit + grace;
         let is_own_stop = is_with_parent || self.exited_at.is_some_and(is_with_command);
-        if is_covered {
+        let is_with_daemon =
+            is_with_parent && matches!(status, Status::Signal(_)) && self.is_daemons_child(orphan);
+        if self.is_covered(orphan) || is_with_daemon && !has_written.any_file {
             Weight::None
         } else if is_own_stop && !has_written.from_a_pipe {
             Weight::UnlessStopped { was_writing: has_written.any_file }

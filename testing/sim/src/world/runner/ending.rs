@@ -156,7 +156,7 @@ impl Ending {
         };
         let from_a_pipe = self == Self::CompressorIsTerminated;
         let an_output = self == Self::DaemonStillWritesAnOutput;
-        let writing = Writing { any_file: name == "gzip" || an_output, an_output, from_a_pipe };
+        let writing = Writing { any_file: from_a_pipe || an_output, an_output, from_a_pipe };
         let is_child = matches!(self, Self::DaemonLeavesAChild | Self::DaemonLeavesAWriter);
         let ancestors = is_child.then(|| DAEMON.into()).into_iter().collect();
         let orphan = Orphan { pid: 2, name: name.into(), ancestors, writing };
