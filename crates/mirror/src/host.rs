@@ -21,13 +21,12 @@ use sealrun_protocol::{
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_storage::{
-    Memo, RealDisk, create_private_dir, lock_dir, on_thread, replace_file, sync_dir,
+    DirLock, Memo, RealDisk, create_private_dir, on_thread, replace_file, sync_dir,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     convert::Infallible,
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, OnceLock,
@@ -72,7 +71,7 @@ pub struct Host {
     /// Nodes compare their mirrors' keys instead.
     twins: Option<Twins>,
     handle: Handle,
-    lock: File,
+    lock: DirLock,
 }
 
 /// Watches and steers a mirror from any thread. What it reports is up to a second old.
@@ -159,7 +158,7 @@ impl Host {
     fn read(config: Config) -> Result<Self, Error> {
         let Config { dir, settings, blob_quota_bytes, memo_place, node } = config;
         create_private_dir(&dir)?;
-        let lock = lock_dir(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
+        let lock = DirLock::take(&dir)?.ok_or_else(|| Error::Locked(dir.clone()))?;
         let shared = Arc::new(Shared::default());
         let open = || {
             set_stray_blobs_aside(&dir)?;

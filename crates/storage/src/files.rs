@@ -3,7 +3,6 @@
 use crate::os::{self, sync_dir};
 use std::{
     fmt,
-    fs::{File, TryLockError},
     io::{self, Write},
     path::Path,
 };
@@ -51,16 +50,6 @@ pub fn is_unfinished(name: &str) -> bool {
 /// Makes the name of a file or folder durable.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     sync_dir(parent(path))
-}
-
-/// Holds a folder until the handle is dropped. `None` means that another process has it.
-pub fn lock_dir(dir: &Path) -> io::Result<Option<File>> {
-    let handle = os::dir_lock_file(dir)?;
-    match os::try_lock(&handle) {
-        Ok(()) => Ok(Some(handle)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
 }
 
 /// Whether a write failed for lack of room, and so may succeed later.

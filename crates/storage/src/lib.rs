@@ -23,8 +23,7 @@ mod syncs;
 mod threads;
 
 pub use files::{
-    create_private_dir, fitted, is_failed_sync, is_full, is_unfinished, lock_dir, replace_file,
-    sync_name,
+    create_private_dir, fitted, is_failed_sync, is_full, is_unfinished, replace_file, sync_name,
 };
 pub use lock::DirLock;
 pub use memo::Memo;

@@ -5,7 +5,7 @@ use super::{Config, Handle, Host, STORE};
 use crate::{Error, Plan, Reclaim, Vouched, blobs::Blobs};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Now, codec};
-use sealrun_storage::{lock_dir, on_thread};
+use sealrun_storage::{DirLock, on_thread};
 use std::{
     convert::Infallible,
     fs::{self, File},
@@ -39,7 +39,7 @@ enum Order {
 pub fn vouch(dir: &Path) -> Result<Vouched, Error> {
     need_store(dir)?;
     // One that has just been started may have yet to take its lock, and must not find that taken.
-    if connect(dir, STARTING).is_err() && lock_dir(dir)?.is_some() {
+    if connect(dir, STARTING).is_err() && DirLock::take(dir)?.is_some() {
         return Err(Error::NotRunning(dir.into()));
     }
     ask(dir, &Order::Vouch).map_err(Error::Unanswered)
@@ -48,7 +48,7 @@ pub fn vouch(dir: &Path) -> Result<Vouched, Error> {
 /// Says what would go from the mirror in `dir`, and drops it if the order has that plan's code.
 pub fn reclaim(dir: &Path, order: &Reclaim) -> Result<Plan, Error> {
     need_store(dir)?;
-    if lock_dir(dir)?.is_none() {
+    if DirLock::take(dir)?.is_none() {
         return ask(dir, &Order::Reclaim(order.clone())).map_err(Error::Unanswered);
     }
     // The mirror could not read the files that another account would leave.
