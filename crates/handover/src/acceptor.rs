@@ -54,6 +54,11 @@ impl Acceptor {
         Tenure { set, sealed: self.promised, handovers }
     }
 
+    /// The members of the last set that it has signed for.
+    pub fn signed_for(&self) -> Vec<Address> {
+        self.signed.iter().flat_map(|(_, offer)| offer.set.addresses()).collect()
+    }
+
     /// Whether the mirror must keep its copy, as a member or for a handover that is undecided.
     pub fn needs_copy(&self, mirror: Address) -> bool {
         self.is_filled || self.chain.newest().names(mirror)

@@ -103,9 +103,11 @@ impl Mirrors {
 
     /// Whether a move to the lab's own mirrors is put off, since those copy nothing from the relay's.
     pub fn stays_for_left_items(&self, members: &[Member]) -> bool {
+        // Whatever was confirmed is also on a member that answers.
+        let is_beyond_reach = |it: &Member| self.peers.is_silent(it.address) && self.is_unread(it);
         self.has_own()
             && members.iter().all(|member| member.node.is_some() && self.is_unwanted(member))
-            && members.iter().any(|member| self.has_left(member))
+            && members.iter().any(|member| self.has_undecided(member) && !is_beyond_reach(member))
             && has_majority(members, |member| !self.is_lost(member))
     }
 

@@ -21,6 +21,8 @@ use std::{
 
 /// Readers ask again, so one that finds no room, or gets no verdict in this time, is dropped.
 const MAX_CHECKS: usize = 1024;
+/// More than any set has.
+const MAX_SUCCESSORS: usize = 16;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 
 /// The checks that are under way, each for a read `R`.
@@ -158,7 +160,7 @@ impl<R> Checks<R> {
             follow_policy(&mut policy, &check.policy);
             check.policy = policy;
         }
-        check.words.insert(from.address(), **word);
+        check.words.insert(from.address(), (**word).clone());
         self.advance(check);
     }
 
@@ -228,7 +230,10 @@ impl<R> Checks<R> {
         let members = check.policy.seats().flat_map(|it| [Some(it.0), check.replacement(it)]);
         let others = check.listed().filter(|_| is_wide).map(|listed| listed.mirror);
         let head = Envelope::Policy(Message::Question(check.question).into()).encode();
-        for mirror in Vec::from_iter(members.chain(others).flatten()) {
+        let successors = check
+            .member_words()
+            .flat_map(|word| word.signed_for.iter().flatten().take(MAX_SUCCESSORS));
+        for mirror in Vec::from_iter(members.chain(others).flatten().chain(successors.copied())) {
             if mirror != check.question.mirror && check.asked.insert(mirror) {
                 let datagram = Datagram::new(Route::control(mirror), head.clone());
                 self.commands.push_back(LinkCommand::Send(datagram));
@@ -329,7 +334,25 @@ impl<R> Check<R> {
 
     /// One that has yet to learn of the set has neither sealed it nor confirmed anything in it.
     fn has_left_set(&self, word: &Word) -> bool {
-        (word.set, word.is_sealed == Some(true)) > (self.policy.set, false)
+        let may_be_over = word.is_sealed == Some(true) && !self.has_no_open_successor(word);
+        (word.set, may_be_over) > (self.policy.set, false)
+    }
+
+    /// A seal stops only writes. Any set that is decided has a signer in each majority, and commits
+    /// nothing until most of its own members have learnt of it.
+    fn has_no_open_successor(&self, sealed: &Word) -> bool {
+        let Some(next) = &sealed.signed_for else { return false };
+        let sound = |mirror: &Address| self.words.get(mirror).filter(|word| !word.is_lost);
+        let unaware = next.iter().filter_map(sound).filter(|word| word.set == self.policy.set);
+        let remembering = self.member_words().filter(|word| !word.is_lost).count();
+        // A check also ends this mirror's doubt after a reboot, and it may have forgotten a signature.
+        sound(&self.question.mirror).is_some()
+            && remembering >= quorum::size(self.policy.seats().count())
+            && (next.is_empty() || unaware.count() >= quorum::size(next.len()))
+    }
+
+    fn member_words(&self) -> impl Iterator<Item = &Word> {
+        self.policy.seats().filter_map(|seat| self.words.get(&seat.0))
     }
 
     /// Silence is not enough. A list may be stale, so a node's new mirror must have answered.

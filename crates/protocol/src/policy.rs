@@ -211,7 +211,7 @@ pub enum Claim {
 }
 
 /// A mirror's signed answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Word {
     #[n(0)]
     pub question: Question,
@@ -224,6 +224,9 @@ pub struct Word {
     /// It has sealed that set, whose successor may have a later policy by now.
     #[n(7)]
     pub is_sealed: Option<bool>,
+    /// The members of the last successor that it has signed for, if any. An earlier release does not say.
+    #[n(12)]
+    pub signed_for: Option<Vec<Address>>,
     /// It has dropped the log, or was restored, and so may have forgotten a policy.
     #[n(2)]
     pub is_lost: bool,
@@ -382,7 +385,8 @@ pub fn date_of(head: &Address) -> u64 {
 
 impl Word {
     pub fn sign(self, mirror: &Identity) -> Message {
-        Message::Word(self.into(), mirror.proof(), mirror.sign(Label::Word, &codec::encode(&self)))
+        let signature = mirror.sign(Label::Word, &codec::encode(&self));
+        Message::Word(self.into(), mirror.proof(), signature)
     }
 }
 

@@ -106,11 +106,11 @@ pub fn address(dir: &Path) -> Result<Address> {
 }
 
 /// Lets a fenced copy run again. It will take over from any other.
-pub fn release(dir: &Path) -> Result<()> {
+/// Returns the mirrors that no longer count as dead.
+pub fn release(dir: &Path) -> Result<Vec<Address>> {
     identity(dir)?;
     let _lock = lock(dir)?;
-    sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?;
-    Ok(())
+    Ok(sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?)
 }
 
 pub fn create(dir: &Path) -> Result<DirLock> {

@@ -52,7 +52,7 @@ fn a_former_member_obeys_the_next_sets_revocations_and_deletions() {
         let scenario = Scenario { reads: true, ..writing(entries) };
         fail(
             POLICY_HOLDS,
-            &[SealedAnswersChecks, SealedCountsItself, ChecksNameNoSet],
+            &[SealedAnswersChecks, SealedCountsItself, OneSuccessorWillDo, ChecksNameNoSet],
             "CDE",
             scenario,
         );

@@ -57,7 +57,7 @@ impl<D: Disk> Journal<D> {
     /// Whether anything is still entrusted to a mirror that the settings no longer name.
     pub fn is_leaving_mirrors(&self) -> bool {
         let Some(manifest) = self.log.manifest() else { return false };
-        let with_items = manifest.former.iter().filter(|old| self.mirrors.has_left(old));
+        let with_items = manifest.former.iter().filter(|old| self.mirrors.has_undecided(old));
         manifest.members.iter().chain(with_items).any(|it| self.mirrors.is_unwanted(it))
     }
 

@@ -112,6 +112,13 @@ impl Mirrors {
         self.newest_left(mirror).is_some()
     }
 
+    /// A silent mirror's last word may be of items that have been decided since.
+    pub fn has_undecided(&self, mirror: &Member) -> bool {
+        let is_held = self.left.trays.get(&mirror.address).is_some_and(|it| !it.held.is_empty());
+        self.has_left(mirror)
+            && (is_held || self.is_unread(mirror) || !self.peers.is_silent(mirror.address))
+    }
+
     pub fn is_unread(&self, mirror: &Member) -> bool {
         let read = || self.left.trays.get(&mirror.address)?.read;
         self.newest_left(mirror).is_some_and(|newest| !read().is_some_and(|it| it.covers(newest)))

@@ -340,6 +340,8 @@ impl<D: Disk> Mirror<D> {
         let tenure = self.store.acceptor(&question.worker).map(|it| it.tenure());
         let (set, is_sealed) =
             (tenure.map(|it| it.set), tenure.and_then(|it| it.sealed.and(Some(true))));
+        let signed_for =
+            is_sealed.and(self.store.acceptor(&question.worker)).map(|it| it.signed_for());
         let has_stayed = held.is_some_and(|it| it.names(self.identity.address()))
             && !is_lost
             && !self.was_away_from(question.worker);
@@ -352,6 +354,7 @@ impl<D: Disk> Mirror<D> {
             newest,
             set,
             is_sealed,
+            signed_for,
             is_lost,
             objects,
             undeleted_since,

@@ -94,6 +94,10 @@ impl Peers {
         let mut parties = Parties { members, needed: [own].into(), ..Parties::default() };
         // A mirror cannot check a piece, so a lab's own takes nothing from the relay's.
         let is_labs_own = seats.members.contains(&Seat(own, None));
+        if seats.members.iter().all(|seat| seat.1.is_none()) {
+            let relays = seats.former.iter().filter(|seat| seat.1.is_some());
+            parties.left_behind = relays.map(|seat| seat.0).collect();
+        }
         let is_trusted = |seat: &&Seat| seat.1.is_none() || !is_labs_own;
         for seat @ &Seat(mirror, _) in seats.all().filter(is_trusted) {
             if mirror == own || self.is_lost(seat) {

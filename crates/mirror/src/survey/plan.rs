@@ -41,6 +41,8 @@ pub struct Terms<'a> {
     pub log_start: u64,
     /// Nothing has changed for several rounds.
     pub is_stuck: bool,
+    /// The members have every blob that the worker needs, so any other of its blobs is a stray.
+    pub are_members_filled: bool,
 }
 
 /// What the mirrors have under one name.
@@ -55,7 +57,7 @@ impl Plan {
     /// A quorum of the members is to hold all that any page lists as whole, or as once whole. A
     /// missing spare copy is fetched too, but does not count as short.
     pub fn new(terms: Terms, pages: &BTreeMap<Address, Page>) -> Self {
-        let Terms { own, members, log_start, is_stuck } = terms;
+        let Terms { own, members, log_start, is_stuck, are_members_filled } = terms;
         let unfinished = pages.values().filter(|page| !page.is_last);
         let next = unfinished.filter_map(|page| Some(page.holdings.last()?.name)).min();
         let mut all = BTreeMap::<Name, BTreeMap<Address, &Holding>>::new();
@@ -66,6 +68,11 @@ impl Plan {
         }
         let mut plan = Self { next, ..Self::default() };
         let mut unheld = Vec::new();
+        // A mirror that has left waits only for what it has itself.
+        all.retain(|name, all| {
+            let is_workers = matches!(name, Name::Blob(owner, _) if !is_tray(owner));
+            members.contains(&own) || all.contains_key(&own) && !(is_workers && are_members_filled)
+        });
         for (name, all) in all {
             let count = all.values().map(|it| it.count).max().unwrap_or(0);
             let copies = Copies { name, all, count };
@@ -209,9 +216,19 @@ mod tests {
 
     fn plans(pages: [Page; 3]) -> [Plan; 3] {
         let pages = MEMBERS.into_iter().zip(pages).collect();
-        MEMBERS.map(|own| {
-            Plan::new(Terms { own, members: &MEMBERS, log_start: 0, is_stuck: false }, &pages)
-        })
+        MEMBERS.map(|own| Plan::new(terms(own), &pages))
+    }
+
+    fn terms(own: Address) -> Terms<'static> {
+        Terms { own, members: &MEMBERS, log_start: 0, is_stuck: false, are_members_filled: false }
+    }
+
+    #[test]
+    fn a_former_member_waits_only_for_its_own_blobs_that_may_be_needed() {
+        let former = Address([4; 32]);
+        let pages = [(MEMBERS[0], page(&[1], true, 0)), (former, page(&[2], true, 0))].into();
+        assert_eq!(Plan::new(terms(former), &pages).short_blobs, [BlobId([2; 16])]);
+        assert_eq!(Plan::new(Terms { are_members_filled: true, ..terms(former) }, &pages).short, 0);
     }
 
     #[test]

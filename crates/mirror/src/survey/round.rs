@@ -32,6 +32,8 @@ pub struct Parties {
     pub needed: BTreeSet<Address>,
     /// These are asked too, and left out if they are silent.
     pub optional: BTreeSet<Address>,
+    /// The relay's mirrors that a lab has left for its own. Only the worker copies from these.
+    pub left_behind: BTreeSet<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,6 +63,7 @@ pub struct Round {
     ask: Ask,
     waiting: BTreeSet<Address>,
     answers: BTreeMap<Address, Answer>,
+    retired: BTreeSet<Address>,
     tries: u32,
     ask_at: Duration,
     past: Past,
@@ -93,6 +96,7 @@ impl Round {
             waiting: &parties.needed | &parties.optional,
             parties,
             answers: BTreeMap::new(),
+            retired: BTreeSet::new(),
             tries: 0,
             ask_at: Duration::ZERO,
             past,
@@ -127,7 +131,8 @@ impl Round {
                 self.outcome = Some(Outcome::Moved { by_member })
             }
             // One former member may be retired before another.
-            Answer::Moved | Answer::Nothing => {}
+            Answer::Moved => _ = self.retired.insert(from),
+            Answer::Nothing => {}
             answer => _ = self.answers.insert(from, answer),
         }
         if self.waiting.is_empty() {
@@ -186,6 +191,7 @@ impl Round {
                     members: &self.parties.members,
                     log_start: self.log_start,
                     is_stuck: self.past.stuck == Some(self.digest),
+                    are_members_filled: self.is_last_left_behind(),
                 };
                 let plan = Plan::new(terms, &pages);
                 self.next_page = plan.next.filter(|next| Some(*next) > *after);
@@ -217,8 +223,9 @@ impl Round {
             &Topic::Lacking(from) => {
                 let lists = Lists::new(&self.parties.members, answers);
                 let end = *self.end.get_or_insert(lists.end_of(self.own).unwrap_or_default());
-                let (short, is_member) =
+                let (mut short, is_member) =
                     (lists.short(self.own), self.parties.members.contains(&self.own));
+                short.retain(|&(seq, _)| is_member || seq <= end.1);
                 let wanted = short.iter().filter(|(_, is_lacking)| *is_lacking && is_member);
                 self.lacking = wanted.map(|(seq, _)| *seq).collect();
                 self.lacking_from = lists.next(end).filter(|&next| next > from);
@@ -234,6 +241,12 @@ impl Round {
             }
         }
         None
+    }
+
+    /// Each live blob was also on one of the others, which retired only once the members had it.
+    fn is_last_left_behind(&self) -> bool {
+        let all = &self.parties.left_behind;
+        all.len() > 1 && all.difference(&self.retired).eq([&self.own])
     }
 
     /// `None` ends the round.

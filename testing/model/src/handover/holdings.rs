@@ -4,7 +4,7 @@
 //! sealed quorum. So a log is here only a length, and there is one proposer. The worker writes the
 //! scenario's entries in order, a user leaves one item, and one reader asks for the result.
 //!
-//! Not covered: restores, quotas, trims, and a check of the policy that has lost its majority.
+//! A restored mirror counts as lost. Not covered: quotas, trims, and a check of the policy that has lost its majority.
 
 use stateright::{Model, Property};
 
@@ -54,10 +54,12 @@ pub enum Flaw {
     LeftWhileSealed,
     /// A user adds up receipts from members of both sets.
     ReceiptsOfBothSets,
-    /// A sealed member answers another's check of the policy.
+    /// A member answers another's check of the policy without naming the set that it has signed for.
     SealedAnswersChecks,
-    /// A sealed member counts itself in its own check.
+    /// It overlooks its signature in its own check.
     SealedCountsItself,
+    /// One member of the set that was signed for shows that this has yet to open.
+    OneSuccessorWillDo,
     /// A member that knows of the next set answers a check for the old one from its log alone.
     ChecksNameNoSet,
 }
@@ -76,11 +78,14 @@ pub enum Step {
     Probe(Id),
     Seal(Id),
     Fill(Id),
+    Sign(Id),
     Certify,
     Learn(Id),
     /// The reader asks this mirror, which begins a check of the policy.
     Read(Id),
     Check(Id),
+    /// The check asks a member of the next set.
+    CheckNext(Id),
     Lose(Id),
 }
 
@@ -101,6 +106,7 @@ pub struct World {
 struct Mirror {
     knows_next: bool,
     is_sealed: bool,
+    has_signed: bool,
     held: Held,
 }
 
@@ -134,6 +140,7 @@ struct Proposer {
     probed: Set,
     sealed: Set,
     filled: Set,
+    signed: Set,
     union: Held,
 }
 
@@ -143,6 +150,17 @@ struct Read {
     server: Id,
     /// Those that know of nothing against it.
     check: Count,
+    /// One of them has signed for the next set.
+    may_be_over: bool,
+    /// The members of that set that have not learnt of it.
+    unopened: Set,
+}
+
+impl Read {
+    fn is_served(self, rules: &Scenario) -> bool {
+        let enough = if rules.has(Flaw::OneSuccessorWillDo) { 1 } else { MAJORITY };
+        self.check.is_majority() && (!self.may_be_over || self.unopened.count() >= enough)
+    }
 }
 
 impl Count {
@@ -215,11 +233,20 @@ impl World {
             }
             Step::Seal(id) => self.seal(id, rules)?,
             Step::Fill(id) => self.fill(id, rules)?,
+            Step::Sign(id) => {
+                require(self.proposer.filled.count() >= MAJORITY)?;
+                let mirror = self.member(id, false, rules)?;
+                (mirror.is_sealed, mirror.has_signed) = (true, true);
+                self.proposer.signed.set(id, true);
+            }
             Step::Certify => {
+                // Signatures matter only to reads.
+                require(self.proposer.signed.count() >= MAJORITY || !rules.reads)?;
                 require(self.proposer.filled.count() >= MAJORITY)?;
                 self.is_handed_over = true;
                 // It no longer matters who took part, and forgetting that saves states.
                 (self.proposer.sealed, self.proposer.filled) = (rules.members(false), rules.target);
+                self.proposer.signed = rules.members(false);
             }
             Step::Learn(id) => self.learn(id, rules)?,
             Step::Read(server) => {
@@ -227,9 +254,14 @@ impl World {
                 let Mirror { knows_next, held, .. } = self.mirrors[server.0];
                 require(held.result && !rules.forbids_reads(held.entries))?;
                 let check = Count { in_next: knows_next, ..Count::default() };
-                self.read = Some(Read { server, check });
+                self.read =
+                    Some(Read { server, check, may_be_over: false, unopened: Set::default() });
             }
             Step::Check(id) => self.check(id, rules)?,
+            Step::CheckNext(id) => {
+                require(rules.target.has(id) && !self.mirrors[id.0].knows_next)?;
+                self.read.as_mut()?.unopened.set(id, true);
+            }
             Step::Lose(id) => {
                 require(self.lost.count() == 0)?;
                 self.lost.set(id, true);
@@ -242,7 +274,7 @@ impl World {
     fn learn(&mut self, id: Id, rules: &Scenario) -> Option<()> {
         require(self.is_handed_over)?;
         let held = if rules.target.has(id) { self.mirrors[id.0].held } else { Held::default() };
-        self.mirrors[id.0] = Mirror { knows_next: true, is_sealed: false, held };
+        self.mirrors[id.0] = Mirror { knows_next: true, held, ..Mirror::default() };
         Some(())
     }
 
@@ -303,16 +335,18 @@ impl World {
     }
 
     fn check(&mut self, id: Id, rules: &Scenario) -> Option<()> {
-        let Read { server, check } = self.read?;
+        let Read { server, check, .. } = self.read?;
         require(rules.members(check.in_next).has(id))?;
         require(
             self.member(id, check.in_next, rules).is_some() || rules.has(Flaw::ChecksNameNoSet),
         )?;
-        let Mirror { is_sealed, held, .. } = self.mirrors[id.0];
+        let Mirror { has_signed, held, .. } = self.mirrors[id.0];
         let excuse =
             if id == server { Flaw::SealedCountsItself } else { Flaw::SealedAnswersChecks };
-        require((!is_sealed || rules.has(excuse)) && !rules.forbids_reads(held.entries))?;
-        self.read.as_mut()?.check.heard.set(id, true);
+        require(!rules.forbids_reads(held.entries))?;
+        let read = self.read.as_mut()?;
+        read.check.heard.set(id, true);
+        read.may_be_over |= has_signed && !rules.has(excuse);
         Some(())
     }
 
@@ -354,7 +388,9 @@ impl Model for Scenario {
             steps.extend(self.leaves.then_some(Step::Leave(id)));
             steps.extend(self.loses_a_disk.then_some(Step::Lose(id)));
             if self.reads {
-                steps.extend([Step::Read(id), Step::Check(id)]);
+                steps.extend(
+                    [Step::Sign, Step::Read, Step::Check, Step::CheckNext].map(|it| it(id)),
+                );
             }
         }
     }
@@ -380,8 +416,8 @@ impl Model for Scenario {
                 !world.leaving.is_majority() || world.is_in_every_majority(rules, |held| held.left)
             }),
             Property::always(CANCEL_HOLDS, |_, world: &World| !world.has_started_cancelled),
-            Property::always(POLICY_HOLDS, |_, world: &World| {
-                world.read.is_none_or(|it| !it.check.is_majority())
+            Property::always(POLICY_HOLDS, |rules, world: &World| {
+                world.read.is_none_or(|it| !it.is_served(rules))
             }),
             Property::sometimes("all of it happens", |rules: &Self, world: &World| {
                 let Worker { committed, appends, .. } = world.worker;

@@ -63,6 +63,21 @@ fn a_sealed_set_withholds_the_all_clear_until_another_member_finishes_its_handov
 }
 
 #[test]
+fn results_are_served_if_a_member_dies_at_any_step_of_a_handover() -> Told {
+    for stage in [Stage::Promise, Stage::Receipt, Stage::Consent] {
+        let (mut it, [a, ..]) = Absence::settled(0, 4)?;
+        it.estate.results = it.run_reagents(OWNER)?;
+        it.run_for(A_WHILE)?;
+        it.world().switch_off(WORKER);
+        it.drain(a);
+        it.stall(move |it| it.stage == stage)?;
+        it.world().switch_off(Who::Node(a));
+        it.read_estate()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn no_set_opens_before_every_member_has_signed_for_it() -> Told {
     let (mut it, [a, ..]) = Absence::settled(0, 4)?;
     let first = it.set();
