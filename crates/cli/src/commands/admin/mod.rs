@@ -160,7 +160,18 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         Command::Recover { at, worker, mirrors } => recover(&at.dir, worker, mirrors, format).await,
         Command::Release(at) => {
             ensure_own(&at.dir)?;
-            sealrun_worker::release(&at.dir)?;
+            let revived = sealrun_worker::release(&at.dir)?;
+            // A declaration also takes a mirror out of this list. It may have been one of the relay's.
+            let own = sealrun_worker::check(&at.dir).map(|it| it.mirrors).unwrap_or_default();
+            let unlisted = Vec::from_iter(revived.into_iter().filter(|it| !own.contains(it)));
+            if !own.is_empty() && !unlisted.is_empty() {
+                let flags =
+                    String::from_iter(own.iter().chain(&unlisted).map(|it| format!(" --use {it}")));
+                output::note(format!(
+                    "the worker stays without the mirrors that were declared dead. If all of those are the \
+                     lab's own, start it, and run `sealrun worker mirrors{flags}`"
+                ));
+            }
             format.confirm(&json!({ "released": true }), "released; `sealrun worker run` starts it")
         }
         Command::ForgetKeys { at, name, keys, .. } => {

@@ -113,33 +113,7 @@ impl Absence {
             require(copies >= 2, Promise::Custody, what)?;
         }
         // Reads take time, in which a false all-clear could come true.
-        if self.dice().percent(40) {
-            self.read_estate().and_then(|()| self.count_servers())
-        } else {
-            Ok(())
-        }
-    }
-
-    /// A small result is served only by a mirror that has its bytes.
-    fn count_servers(&mut self) -> Told {
-        let Self { story: Story { world, .. }, estate, .. } = self;
-        let (owner, mut scarce) = (world.clients[OWNER].user.clone(), estate.results.clone());
-        world.access.holders.clear();
-        for _ in 0..20 {
-            scarce
-                .iter()
-                .for_each(|&job| world.search_for(&owner, vec![(Name::Outcome(job), job)]));
-            world.run_for(SECOND)?;
-            scarce.retain(|&job| world.access.holders.iter().filter(|it| it.0 == job).count() < 2);
-            if scarce.is_empty() {
-                break;
-            }
-        }
-        require(
-            scarce.is_empty(),
-            Promise::Custody,
-            format!("all is clear with {scarce:?} on one mirror"),
-        )
+        if self.dice().percent(40) { self.read_estate() } else { Ok(()) }
     }
 
     pub(super) fn read_estate(&mut self) -> Told {

@@ -30,7 +30,10 @@ fn a_worker_that_cuts_a_fill_short_leaves_no_small_result_on_one_mirror() -> Tol
         it.wait(|it| (it.set() <= before).then(|| "the worker does not take over".into()))?;
         it.world().switch_off(WORKER);
         it.world().access.loses_surveys = false;
-        // A node's report is up to a second old.
+        it.await_all_clear()?;
+        let holders = it.nodes().into_iter().filter(|&node| held(&it, node) >= all).count();
+        require(holders >= 2, Promise::Custody, "all is clear with the results on one disk")?;
+        // A node's report is up to a second old, so that one may still count on a draining node.
         it.run_for(2 * SECOND)?;
         it.await_all_clear()?;
         let sizes = Vec::from_iter(it.members().into_iter().map(|node| held(&it, node)));
