@@ -73,7 +73,7 @@ fn a_job_waits_for_its_source_and_holds_up_no_other() {
         make(lab, key, bytes);
         for worker in ["lab", "cpu"] {
             let input = format!("input=sealrun://lab/{key}/data");
-            lab.run(&format!("submit {worker} sum {input} --key sum-{key}")).exits(0);
+            lab.run(&format!("submit --again {worker} sum {input} --key sum-{key}")).exits(0);
             waits_for(lab, &format!("{worker}/sum-{key}"), "to end");
             lab.run(&format!("run {worker} sum input=plain")).exits(0);
         }
@@ -135,8 +135,10 @@ fn a_source_that_cannot_serve_fails_the_job_unstarted() {
     ];
     let both = || cases.iter().flat_map(|case| ["lab", "cpu"].map(|worker| (worker, case)));
     for (worker, (key, _)) in both() {
-        lab.run(&format!("submit {worker} sum input=sealrun://lab/{key}/data --key of-{key}"))
-            .exits(0);
+        lab.run(&format!(
+            "submit --again {worker} sum input=sealrun://lab/{key}/data --key of-{key}"
+        ))
+        .exits(0);
     }
     lab.run("cancel lab/cancelled").exits(11);
     for (worker, (key, why)) in both() {
@@ -186,7 +188,8 @@ fn a_waiting_job_outlasts_restarts_and_rebuilds_of_both_workers() {
     let Pair { lab, cpu, cpu_address } = &mut Pair::start();
     make(lab, "K", 9_000_000);
     for worker in ["lab", "cpu"] {
-        lab.run(&format!("submit {worker} sum input=sealrun://lab/K/data --key S")).exits(0);
+        lab.run(&format!("submit --again {worker} sum input=sealrun://lab/K/data --key S"))
+            .exits(0);
     }
     lab.run("worker pause --dir lab --task sum").exits(0);
     cpu.kill();
@@ -250,7 +253,8 @@ fn a_waiting_job_outlasts_a_change_of_key() {
     lab.run("run lab use name=a --key a").exits(0);
     lab.run("run cpu sum input=sealrun://lab/a/stdout").exits(0);
     for worker in ["lab", "cpu"] {
-        lab.run(&format!("submit {worker} sum input=sealrun://lab/K/data --key S")).exits(0);
+        lab.run(&format!("submit --again {worker} sum input=sealrun://lab/K/data --key S"))
+            .exits(0);
     }
     lab.run("rotate-key").exits(0);
     lab.release("K");
