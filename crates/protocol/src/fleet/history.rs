@@ -242,7 +242,18 @@ impl History {
         if self.state().should_order(orderer.address(), &effect)
             && change.is_genuine(self.membership.fleet)
         {
-            self.log.order(change, effect, orderer);
+            match &effect.only_as_orphan {
+                Some(bare) => {
+                    let own = Entry::new(self.membership.fleet, self.log.head(), bare, orderer);
+                    let orphan = Change::Orphan(own);
+                    self.log.order(
+                        &orphan,
+                        self.state().effect(&orphan).unwrap_or(effect),
+                        orderer,
+                    );
+                }
+                None => self.log.order(change, effect, orderer),
+            }
             self.is_settled = false;
         }
         None

@@ -95,6 +95,8 @@ pub(super) struct Effect {
     host: Option<FactId>,
     /// For [`State::adopted`].
     adopted: Option<FactId>,
+    /// A change of key by one whose invitation was barred. Earlier releases take it only as an orphan.
+    pub only_as_orphan: Option<Change>,
     is_decree: bool,
     /// It shows that somebody else has ordered entries, or spent tickets before there was a log.
     bars_tickets: bool,
@@ -344,6 +346,8 @@ impl State {
             return Err(Refusal::Doubtful);
         }
         let expires_ms = party.address().is_none().then_some(party.expires_ms);
+        let is_barred = !was_ordered && self.barred.contains(&id);
+        let only_as_orphan = is_barred.then(|| Change::Succession(id, succession.clone().into()));
         let new_key = Some((to, party.name.clone()));
         party.succeed(succession);
         let facts = Roster::from_iter([(id, Fact::Party(party))]);
@@ -352,6 +356,7 @@ impl State {
             expires_ms,
             new_key,
             adopted: was_ordered.then_some(id),
+            only_as_orphan,
             ..Effect::default()
         })
     }
