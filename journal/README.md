@@ -146,6 +146,24 @@ keeper is a shim.
 | [What the three logs share](shared-storage-code.md) | Which storage code is written once, and why the layouts stay apart. |
 | [A quicker CI](quicker-ci.md) | Where CI's time went, and what runs side by side. |
 
+## Rules that testers' bugs led to
+
+| Entry | What it settles |
+|---|---|
+| [Holes only after a quorum](holes-after-a-quorum.md) | When a result's files may give their blocks back. |
+| [Two copies of a job](two-copies-of-a-job.md) | Which folder a moved or copied worker delivers. |
+| [Dropped writes](dropped-writes.md) | How a job learns that its disk lost a write. |
+| [One test of enough copies](enough-copies.md) | What the all-clear, a drain and a retirement count. |
+| [Names for contents](names-for-contents.md) | Why a copying tool cannot take a request out of a home. |
+| [What a user was given](what-a-user-was-given.md) | When work without a key may be repeated. |
+| [Who has every key](who-has-every-key.md) | When a coordinator may give keys out. |
+| [People and their keys](people-and-their-keys.md) | What a revocation names, and what stays with a person. |
+| [Worker time](worker-time.md) | How deadlines pass under pauses and wrong boots. |
+| [The known bugs](known-bugs.md) | What became of each. |
+| [A steady CI](steady-ci.md) | The tests that failed now and then. |
+| [The parked work](parked-work.md) | Pools, segments and speed work that are not in the tree. |
+| [What format 6's fixes cost](what-format-6-cost.md) | Speed, disk and waiting. |
+
 ## What the checks found
 
 | Entry | What it covers |

@@ -7,6 +7,8 @@ import os
 import random
 import signal
 import stat
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -192,3 +194,10 @@ def test_a_fleet_is_administered(laptop: Laptop) -> None:
 def test_the_python_package(laptop: Laptop) -> None:
     script = windows_path(Path(__file__).with_name("on_windows.py"))
     assert laptop.finish(laptop.start("-B", script, program="WINDOWS_PYTHON"))[0] == "done\n"
+
+
+def test_a_restored_home_and_its_copy_keep_each_others_jobs(wine: None) -> None:
+    scripts = Path("testing/regressions")
+    script = scripts / "connectors/a-restored-windows-home-overwrites-its-synchronised-copy.py"
+    env = {**os.environ, "PYTHONPATH": str(scripts), "LD_PRELOAD": os.environ["WINE_PRELOAD"]}
+    subprocess.run([sys.executable, script], env=env, check=True, timeout=600)

@@ -2,7 +2,7 @@
 
 from sites import *
 
-BASE = os.environ.get("BASE") or sys.exit(77)
+BASE = os.environ.get("SEALRUN_FORMAT_5") or sys.exit(77)
 
 
 class Upgrade(Rig):

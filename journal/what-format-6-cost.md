@@ -1,0 +1,29 @@
+# What format 6's fixes cost
+
+ddc48bfc and 82b81526 ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC vCPUs. Both were built with the
+`ci` profile. Some fixes came after 82b81526, and no fix was timed alone. The brief's flood of 300,000 jobs was not run.
+
+| `sealrun-lab …` | Measure | ddc48bfc | 82b81526 |
+|---|---|---|---|
+| `bench --nodes 3 --jobs 30000` | Jobs a second | 4,005, 3,544, 3,439 | 2,960, 2,749, 2,593 |
+| | Results at p99 | 7.4, 8.3, 8.6 s | 10.0, 10.8, 11.4 s |
+| | Receipts at p99 | 2.3, 2.0, 2.1 s | 2.9, 2.6, 2.4 s |
+| | Workers' CPU for 1,000 jobs | 2.2, 2.8, 3.0 s | 3.6, 4.1, 4.5 s |
+| | Clients' CPU for 1,000 jobs | 2.0, 2.1, 2.0 s | 2.9, 3.0, 3.1 s |
+| `object --mb 500 --untimed` | From the task's exit to the file | 298, 355, 374 MB/s | 354, 373, 384 MB/s |
+| | Its download alone | 837, 821, 797 MB/s | 756, 725, 902 MB/s |
+
+Trivial jobs run at 0.78 of their former rate, by the medians. A large result shows no change beyond the noise.
+
+## Not timed
+
+Each bug's page has its own cost. These are the widest.
+
+- A large result lies on the worker's disk twice until it is stored, if there is room. Otherwise sealing waits for the mirrors.
+- A job with files that runs for over 5 s syncs its disk, and any write that this disk drops meanwhile interrupts it.
+- A home's synced write takes a rename and one more flush.
+- `worker retire` and `stop --wait` last until the mirrors have read their copies.
+- After its own disk may have gone back, a coordinator waits for every administrator.
+- A lab's own mirrors serve a fleet's people only while most of the relay's nodes answer.
+- Workers' folders, mirrors' folders and homes become format 6. It was not read for a release first, so there is no way back to
+  ddc48bfc, and all machines of one home must upgrade together. The wire gained only optional fields.
