@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use sealrun_protocol::Address;
 use sealrun_storage::{is_unfinished, replace_file};
 
+use crate::adoption::has_old_shims;
 use crate::copies::Mode;
 use crate::folders::{self, Folders, SLOTS, if_present, is_same};
 use crate::import::import;
@@ -164,11 +165,9 @@ fn is_mounted_apart(run_folder: &Path, dir: &Path) -> io::Result<bool> {
     Ok(os::is_mount_point(run_folder)? || os::is_mount_point(dir)?)
 }
 
-/// The sandboxes of 0.4.0 and earlier hide only workers' own folders. Those releases wrote no marker.
+/// The sandboxes of 0.4.0 and earlier hide only workers' own folders.
 fn check_neighbours(dir: &Path) -> io::Result<()> {
-    let is_old = |jobs: &PathBuf| {
-        matches!(marker(jobs), Ok(None)) && shims_in(jobs).is_ok_and(|shims| shims > 0)
-    };
+    let is_old = |jobs: &PathBuf| has_old_shims(jobs).unwrap_or(false);
     let shares = os::shares()?;
     let is_local = |it: &PathBuf| !shares.contains(it) && !it.is_symlink();
     match neighbours(dir).filter(is_local).map(|it| it.join(INSIDE)).find(is_old) {

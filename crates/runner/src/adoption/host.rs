@@ -246,6 +246,13 @@ pub fn shims_in(dir: &Path) -> io::Result<usize> {
         + adopted(&folders)?.iter().filter(|(_, shim)| shim.is_some()).count())
 }
 
+/// Whether an earlier release started one of the shims in `dir`. Its mark then lacks the worker's address.
+pub fn has_old_shims(dir: &Path) -> io::Result<bool> {
+    let folders = Folders::at(dir.into());
+    let is_new = |mark: Mark| folders.worker().is_some() && mark.is_of(folders.mark());
+    Ok(holders(&folders)?.values().any(|shim| !shim.mark().is_some_and(is_new)))
+}
+
 /// The jobs whose output or end the runner in `dir` still holds. Both go once an outcome is committed.
 pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
     let folders = Folders::at(dir.into());
