@@ -6,7 +6,7 @@ The worker `old` has the previous release. CONTROL=1 gives it the new one."""
 import rig as harness
 from sites import *
 
-OLD = BINARY if os.environ.get("CONTROL") == "1" else Path(os.environ.get("BASE") or sys.exit(77))
+OLD = BINARY if os.environ.get("CONTROL") == "1" else Path(os.environ.get("SEALRUN_FORMAT_5") or sys.exit(77))
 
 
 class Mixed(Rig):
