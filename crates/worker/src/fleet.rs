@@ -13,7 +13,7 @@ use log::Log;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash, Reader,
-    fleet::{Entry, Fact, FactId, Head, Kind, Membership, Roster},
+    fleet::{Entry, Fact, FactId, Head, Kind, Membership, Party, Roster},
     policy::End,
 };
 use std::{
@@ -277,11 +277,10 @@ impl Saved {
         self.open_accounts().filter_map(|(_, it)| Some((&*it.name, it.end?)))
     }
 
-    /// Each name of this fleet's people, with the identity that used their invitation.
-    pub fn first_keys(&self, fleet: Address) -> impl Iterator<Item = (&str, Address)> {
+    /// Each name of this fleet's people, with their entry.
+    pub fn entries(&self, fleet: Address) -> impl Iterator<Item = (&str, &Party)> {
         self.open_accounts().filter_map(move |(&(of, id), account)| {
-            let person = self.roster(of).filter(|_| of == fleet)?.party(id)?;
-            Some((&*account.name, *person.addresses().first()?))
+            Some((&*account.name, self.roster(of).filter(|_| of == fleet)?.party(id)?))
         })
     }
 

@@ -64,10 +64,14 @@ pub(super) struct Summary {
     /// The digest of its writer's mark.
     #[n(3)]
     pub mark: Hash,
+    /// The start of each open invitation by which a key that was revoked after a census may return.
+    #[n(4)]
+    returns: Option<Vec<u64>>,
 }
 
 /// What a bulletin may list a reader under: the start of their address, and of their entry's first.
-/// An administrator may not have heard of the later ones.
+/// An administrator may not have heard of the later ones. For the first address of somebody who was
+/// invited again, the second is that invitation's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Aliases(#[n(0)] [u64; 2]);
@@ -107,6 +111,8 @@ impl Bulletin {
         let unheard = users.iter().filter(|it| roster.get(*it.0).is_some_and(Fact::is_ended));
         let revoked = revoked.chain(unheard.map(|(_, &key)| (key, u64::MAX)));
         let revoked = revoked.map(|(key, version)| (start_of(key), version)).collect();
+        let returns = roster.unused_tickets().filter(|(_, it)| it.replaces.is_some());
+        let returns = returns.filter_map(|(_, it)| it.open_key().map(start_of));
         let mut contents = Contents {
             fleet: state.fleet,
             version: roster.version(),
@@ -119,6 +125,7 @@ impl Bulletin {
                 rank: state.rank,
                 host: history.state().host,
                 revoked,
+                returns: state.forked_at.map(|_| returns.take(MAX_REVOKED).collect()),
                 mark: history.mark().digest(),
             }),
         };
@@ -202,9 +209,11 @@ impl Aliases {
         Self([reader, first].map(start_of))
     }
 
-    /// Stands for a first address in a policy, as the reader's last audience. No blob names it.
-    pub fn audience(first: Address) -> Address {
-        Address(first.0.map(|byte| !byte))
+    /// Stands for the second alias in a policy, as the reader's last audience. No blob names it.
+    pub fn audience(reader: Address, entry: &Party) -> Option<Address> {
+        let &[invitation, first, ..] = &entry.keys[..] else { return None };
+        let alias = if reader == first { entry.replaces.map(|_| invitation)? } else { first };
+        Some(Address(alias.0.map(|byte| !byte)))
     }
 
     /// Any other audience is a keyed hash, and so is in no bulletin.
@@ -216,7 +225,13 @@ impl Aliases {
 
 impl Summary {
     pub fn revocation_of(&self, reader: Aliases) -> Option<u64> {
-        reader.0.iter().filter_map(|it| self.revoked.get(it).copied()).max()
+        let has_returned = self.returns.iter().flatten().any(|it| *it == reader.0[1]);
+        reader
+            .0
+            .iter()
+            .filter_map(|it| self.revoked.get(it).copied())
+            .max()
+            .filter(|_| !has_returned)
     }
 }
 

@@ -212,9 +212,11 @@ impl<D: Disk> Worker<D> {
             }
         }
         let fleet = self.config.fleet.iter();
-        for (name, first) in fleet.flat_map(|it| self.state.fleet.first_keys(it.fleet)) {
-            if let Some(grant) = self.state.grant_named(name).filter(|it| it.address != first) {
-                readers.insert(grant.address, Aliases::audience(first));
+        for (name, entry) in fleet.flat_map(|it| self.state.fleet.entries(it.fleet)) {
+            if let Some(grant) = self.state.grant_named(name)
+                && let Some(audience) = Aliases::audience(grant.address, entry)
+            {
+                readers.insert(grant.address, audience);
             }
         }
         readers
