@@ -277,10 +277,13 @@ impl Saved {
         self.open_accounts().filter_map(|(_, it)| Some((&*it.name, it.end?)))
     }
 
-    /// Each name of this fleet's people, with their entry.
+    /// Each name of this fleet's people, with their entry, or their first while an invitation is unused.
     pub fn entries(&self, fleet: Address) -> impl Iterator<Item = (&str, &Party)> {
         self.open_accounts().filter_map(move |(&(of, id), account)| {
-            Some((&*account.name, self.roster(of).filter(|_| of == fleet)?.party(id)?))
+            let roster = self.roster(of).filter(|_| of == fleet)?;
+            let first =
+                roster.party(id).and_then(|it| it.replaces.filter(|_| it.address().is_none()));
+            Some((&*account.name, roster.party(first.unwrap_or(id))?))
         })
     }
 

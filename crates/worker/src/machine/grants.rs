@@ -78,15 +78,16 @@ impl<D: Disk> Worker<D> {
         let (is_bare, rival) =
             (replaces && named.is_empty() && name != OWNER, self.rival(name, Some(address)));
         let keeps_tasks = is_bare
-            && (rival.is_some() && self.note_local_choice(name, address)?
-                || self.state.grant_named(name).is_some());
+            && (self.note_local_choice(name, address)? || self.state.grant_named(name).is_some());
         let tasks = if replaces { self.inherited_tasks(name, named) } else { named };
+        // A former owner's tasks can be changed only under that name.
+        let makes_owner = name == OWNER && (replaces || self.state.holder(name).is_none());
         if rival.is_some() {
             self.replace_identity(name)?;
         }
         self.withdraw_invitations(name)?;
         self.allow(name, address, tasks)?;
-        if name == OWNER {
+        if makes_owner {
             self.make_owner(address)?;
         }
         if keeps_tasks { Ok(()) } else { self.note_local_word(name) }
