@@ -78,8 +78,8 @@ should hold, and so fails. It may show only one of its row's cases.
 | So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** No script. |
 | After a crash, only the lab knows whether an `interrupted` job used its reagent. | Allowed by the brief. A start and its record cannot be one step. |
 | A finished task is `interrupted` by a crash while its output is hashed. | **Open.** No script. |
-| A worker's queue ends `interrupted` after a reclaim, or after its mirrors were lost while its machine stayed up. | [Fixed](bugs/a-reclaim-ends-a-returning-workers-queue-as-interrupted.md). |
-| So it does if the mirrors' disks were lost and the worker has rebooted. | **No fix known.** Its folder could be a backup whose queue has run. [Script](../testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py). |
+| A worker's queue ends `interrupted` after a reclaim. | **Open.** A fix was [undone](bugs/a-reclaim-ends-a-returning-workers-queue-as-interrupted.md). [Script](../testing/regressions/hosting/a-reclaim-ends-a-returning-workers-queue-as-interrupted.py). |
+| So it does if the mirrors' disks were lost. | **No fix known.** Its folder could be a backup, or a copy could have run the queue. [Script](../testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py). |
 | One of two mirrors is lost and the other reboots. The queue waits for the owner. | **No fix known.** No witness is left. [Script](../testing/regressions/limits/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py). |
 | `--leave` confirms a request that was refused unheard. | [Fixed](bugs/leave-confirms-a-request-that-was-refused-unheard.md). |
 | Undoing a row's correction after `--again` gives the first run's jobs. | Not reproduced. A tester tried it on ddc48bfc. The steps were not recorded. |

@@ -1,13 +1,9 @@
 # A reclaim ends a returning worker's queue as interrupted
 
-**Found by** a model that tested hosting.
+**Open.** A model that tested hosting found it. A worker comes back with its disk intact, and signs its queued reagents `interrupted`, with
+their keys spent. Reclaimed mirrors count as lost, and a new epoch gives up the queue.
 
-**How it showed.** A worker came back with its disk intact, and signed its queued reagents `interrupted`, with their keys spent.
-
-**Cause.** Reclaimed mirrors counted as lost, and a new epoch gave up the queue.
-
-**Fix.** A reclaimed mirror reports where its log ended. If enough of them saw no more than the worker's log has, or the machine's memo
-shows its disk current, the queue is held for the owner's `worker resume`. The epoch still changes, since the reclaim may have dropped left
-cancels, and the pause says so.
+A fix that held the queue was undone, since it [ran a copy's queue again](an-original-runs-the-queue-that-its-reclaimed-copy-ran.md).
+A reclaimed mirror could report where its log ended, but it would not know of a copy that has since used other nodes.
 
 **Test.** `testing/regressions/hosting/a-reclaim-ends-a-returning-workers-queue-as-interrupted.py`.

@@ -3,8 +3,9 @@
 **Open.** A model that tested the known bugs found it. On a relay of one or two nodes, a worker's only mirror gets a new disk while the worker
 is off. The worker then ends its queued jobs `interrupted`, although none ran.
 
-If its machine has not rebooted, its memo now shows the disk to be current, and the queue is held for the owner. After a reboot no witness is
-left, so the folder could be a backup whose queue has run. Holding that queue was rejected: the owner must resume to get any work done, and
+No witness is left, so the folder could be a backup whose queue has run, or
+[a copy could have run it](an-original-runs-the-queue-that-its-reclaimed-copy-ran.md).
+Holding that queue was rejected: the owner must resume to get any work done, and
 would so run those reagents twice.
 
-**Test.** `testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py`, whose first case holds.
+**Test.** `testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py`.

@@ -12,7 +12,7 @@ pub(crate) use founding::{SILENT_MIRROR_ADVICE, unheard};
 pub(crate) use rival::ask_for_proof;
 
 use crate::{
-    Gap, Result, currency,
+    Result, currency,
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
@@ -514,19 +514,8 @@ fn become_leader<D: Disk>(
         if !log.is_new() {
             tracing::warn!("no majority of mirrors can vouch for the journal; a new epoch begins");
         }
-        let saw_no_more = |m: &Member| {
-            let state = mirrors.peers.state(m.address).filter(|it| !has_gone_back(it));
-            state
-                .and_then(|it| it.reclaimed_at)
-                .is_some_and(|end| end <= (log.last().term, log.last().seq))
-        };
-        let is_witnessed = unvouched.is_none()
-            && manifest
-                .quorums()
-                .all(|set| meets_every_majority(set, |m| remembers(m) || saw_no_more(m)));
-        // Every commit needed one of those mirrors, or this machine's memory shows its disk current.
-        let seems_whole =
-            (is_witnessed || gap == Some(Gap::Foreign)) && !is_behind && !log.is_new();
+        // Every commit needed a survivor, and only its reboot speaks against it.
+        let seems_whole = is_remembered && !is_behind && !log.is_new();
         manifest.follows = seems_whole.then_some(manifest.epoch);
         manifest.epoch = Epoch(mirrors.peers.rng.bytes());
     }

@@ -119,7 +119,6 @@ impl<D: Disk> Call<'_, D> {
             overdraft_room: None,
             retired_in: worker.retired_in,
             retired_at: worker.retired_in.and(worker.retired_at),
-            reclaimed_at: worker.reclaimed_at(),
             restored: self.restored(),
             is_unproven: self
                 .restored()

@@ -171,9 +171,6 @@ pub struct MirrorState {
     /// So does a log of that term which has passed this entry.
     #[n(10)]
     pub retired_at: Option<u64>,
-    /// The term and the entry at which its log ended, if its host has reclaimed that.
-    #[n(22)]
-    pub reclaimed_at: Option<(u64, u64)>,
     /// Its store was copied or restored, so it may have forgotten entries and votes. The number is
     /// random for each restore. Set until [`ToMirror::Level`].
     #[n(7)]

@@ -258,10 +258,6 @@ impl Worker {
         self.bytes == 0 && self.successors.as_ref().is_some_and(Vec::is_empty)
     }
 
-    pub fn reclaimed_at(&self) -> Option<(u64, u64)> {
-        self.dropped.filter(|_| self.is_reclaimed())
-    }
-
     /// Whether that doubt of the store has yet to be settled for this log.
     pub fn is_in_doubt(&self, doubt: Option<u64>) -> bool {
         doubt.is_some() && doubt != self.level_since

@@ -236,7 +236,7 @@ def new_epoch(rig: Rig) -> None:
     until("the worker to serve", worker.is_mirrored)
     rig.must("resume")
     past.expect(60, "in a new epoch")
-    rig.expect_job(60, "a new epoch holds the queue", user.wait("w0/queued", seconds=3), state="accepted")
+    rig.expect_job(60, "a new epoch interrupts the queue", user.wait("w0/queued"), state="interrupted")
     rig.expect_job(60, "a new epoch takes new work", rig.person().run("new"), state="succeeded")
     rig.expect_unstarted(60, "a new epoch starts no old request", "queued")
 
