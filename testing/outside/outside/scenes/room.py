@@ -1,6 +1,7 @@
 """Tokens, quotas, and disks that fill."""
 
 import hashlib
+import json
 import random
 import re
 import urllib.request
@@ -27,6 +28,9 @@ def tokens_and_quotas(rig: Rig) -> None:
     user = rig.person()
     guest = rig.person("u1")
     sealrun("init", "--token=wrong", home=guest.client.home)
+    # A home keeps its former token beside a new one, and this one is to have only the wrong one.
+    settings = guest.client.home / "relays.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"other_tokens": []}))
     guest.run("no-token", "--wait=2s")
 
     second = rig.start_worker("w1")
