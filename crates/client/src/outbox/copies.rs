@@ -13,15 +13,22 @@ use sealrun_storage::{
 use std::ops::Range;
 
 const FOLDER: &str = "copies";
+/// A sheet can add far more between two syncs than should be in memory.
+const PART_BYTES: u64 = 1 << 20;
 
 impl Outbox {
     /// For records that can no longer be taken back.
     pub(super) fn extend_copy(&self, added: Range<u64>) {
         let extend = || {
             let copy = self.dir.child(FOLDER).create(&self.name.to_string()).ok()?;
-            let start = if copy.size().ok()? == added.start { added.start } else { 0 };
+            let mut start = if copy.size().ok()? == added.start { added.start } else { 0 };
             copy.resize(start).ok()?;
-            copy.write(start, &self.segment.bytes(start..added.end).ok()?, Cached).ok()
+            while start < added.end {
+                let end = added.end.min(start + PART_BYTES);
+                copy.write(start, &self.segment.bytes(start..end).ok()?, Cached).ok()?;
+                start = end;
+            }
+            Some(())
         };
         // On a full disk, the segment needs the room more.
         if extend().is_none() {

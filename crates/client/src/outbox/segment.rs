@@ -116,6 +116,14 @@ impl Segment {
         self.file.read(range.start, &mut bytes, Cached).at(&self.path).map(|()| bytes)
     }
 
+    /// The first records of the range, as many as are worth holding in memory.
+    pub fn next_records(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = self.bytes(range.start..range.end.min(range.start + SCAN_BYTES))?;
+        let end = frames::intact_prefix(&bytes, unframe).last().map(|(place, _)| place.end);
+        bytes.truncate(end.ok_or_else(|| self.damaged(range.start))?);
+        Ok(bytes)
+    }
+
     pub fn header(&self) -> Result<Header> {
         let mut bytes = [0; HEADER_BYTES as usize];
         match self.file.read(0, &mut bytes, Cached) {
@@ -274,11 +282,6 @@ pub fn vital_records(file: &[u8]) -> HashSet<&[u8]> {
         frames::intact_prefix(file.get(HEADER_BYTES as usize..).unwrap_or_default(), unframe);
     let is_vital = |body: &&[u8]| codec::decode(body).ok().as_ref().is_none_or(Record::is_vital);
     records.map(|(_, body)| body).filter(is_vital).collect()
-}
-
-/// Whether these bytes are nothing but sound records.
-pub fn is_whole(bytes: &[u8]) -> bool {
-    frames::intact_prefix(bytes, unframe).last().map_or(0, |(place, _)| place.end) == bytes.len()
 }
 
 pub fn frames(records: &[Record]) -> Vec<u8> {

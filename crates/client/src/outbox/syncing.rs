@@ -1,10 +1,6 @@
 //! Makes what was appended safe from a loss of power, and from a tool that copies the home.
 
-use super::{
-    Extent, Outbox, Segment,
-    name::Content,
-    segment::{self, Header},
-};
+use super::{Extent, Outbox, Segment, name::Content, segment::Header};
 use crate::{Result, error::At};
 use sealrun_storage::{folder::Access::Cached, os::lacks_descriptors};
 
@@ -22,14 +18,15 @@ impl Outbox {
     pub(super) fn sync_and_close(&mut self, synced: u64) -> Result<()> {
         let segment = &self.segment;
         let (earlier, named) = (segment.header()?, segment.content.unwrap_or(Content::EMPTY));
-        let added = segment.bytes(named.len..synced)?;
-        if !segment::is_whole(&added) {
-            return Err(segment.damaged(named.len));
+        let (added, mut content) = (named.len..synced, named);
+        while content.len < synced {
+            let part = segment.next_records(content.len..synced)?;
+            // After any process's sync has failed, the kernel may show bytes that it will never write.
+            let start = earlier.synced.max(content.len);
+            let unsynced = part.get((start - content.len) as usize..).unwrap_or_default();
+            segment.file.write(start, unsynced, Cached).at(&segment.path)?;
+            content = content.extended(&part);
         }
-        // After any process's sync has failed, the kernel may show bytes that it will never write.
-        let unsynced =
-            added.get(earlier.synced.saturating_sub(named.len) as usize..).unwrap_or_default();
-        segment.file.write(earlier.synced, unsynced, Cached).at(&segment.path)?;
         segment.sync()?;
         self.note_settled(earlier, synced);
         segment.set_header(Header { synced, closed: true })?;
@@ -37,7 +34,7 @@ impl Outbox {
         if added.is_empty() {
             return Ok(());
         }
-        self.rename(named.extended(&added)).map(|()| self.extend_copy(named.len..synced))
+        self.rename(content).map(|()| self.extend_copy(added))
     }
 
     fn rename(&mut self, content: Content) -> Result<()> {
