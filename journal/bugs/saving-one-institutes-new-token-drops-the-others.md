@@ -8,4 +8,7 @@
 
 **Fix.** That token stays among the home's others.
 
+**Cost.** `init --token` no longer takes a token out of use. The outside check's scene with a wrong token now removes the former
+one itself, which another model read and found as strict.
+
 **Test.** `testing/regressions/operator/saving-one-institutes-new-token-drops-the-others.py`.
