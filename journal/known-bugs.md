@@ -162,3 +162,18 @@ should hold, and so fails. It may show only one of its row's cases.
 | Mirrors grow in an idle week, in the seeds 9100987, 9102627 and 9105447. | **Open.** No script. |
 | Small jobs were too slow beside the download of 2 GB, on a shared machine. | Not reproduced. A second run, on a quiet machine, passed. |
 | One of 36 load generators hung on 0.4.0 after its jobs had ended. | **Open.** No script. |
+
+## Left by the latest fixes
+
+These are open, and have no script.
+
+- [A stricter check](enough-copies.patch), that two mirrors serve each result at an all-clear, failed in seed 105 of 300. It may be too
+  strict about a member that lags, or show a bug.
+- Rot in a left input passes `worker retire`, by the code. Items that are already stranded on retired mirrors are not swept.
+- A blob whose deletion fails is not deleted until the next start. [The parked work](parked-work.md) has a fix.
+- A cancelled row without a key, which a replaced identity had left, runs with its sheet's repeat.
+- A worker that is forced to leave its fleet can say "it never will" while its key is still claimed.
+- Two mirrors whose clocks stay ahead move a running worker's time, and can get a job cancelled that was just accepted.
+- A helper that only inherits a pipe, writes a result and outlives its task's `kill` fails a sound job.
+- A former owner who is made owner again while an administrator stays owner after losing that office. That was seen once.
+- A sole administrator whose only file of the fleet is damaged is locked out.
