@@ -177,3 +177,6 @@ These are open, and have no script.
 - A helper that only inherits a pipe, writes a result and outlives its task's `kill` fails a sound job.
 - A former owner who is made owner again while an administrator stays owner after losing that office. That was seen once.
 - A sole administrator whose only file of the fleet is damaged is locked out.
+- On a tight disk, restoring a worker and its quorum during an upload loses the bytes that were given back. The job is `interrupted`.
+- A backup from before the run folder existed misses that folder if it is restored under another parent.
+- A kill while a cancelled job's output is set aside makes it `interrupted`. An export that meets a compaction can list a job twice.
