@@ -1,11 +1,11 @@
-# A step cannot take a folder that its source delivered, if the names nearly fill the listing, and the note calls the archive malformed
+# A step could not take a folder whose names nearly filled the listing
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/results/a-step-cannot-take-a-result-near-the-limit-of-names.py` shows it.
+**Found by** a model that tested the real programs.
 
-A source succeeds with 75,000 files of long names. A step that takes their folder fails unstarted, with its key spent: "the archive is malformed:
-the listing is too long". It fails 3 of 3. With 70,000 files it passes 2 of 2. By arithmetic, with paths of 40 bytes this hits the last seventh of the allowed range.
+**How it showed.** A source succeeded with 75,000 files of long names. A step that took their folder failed unstarted: "the listing is too long".
 
-**Cause.** `Selection::new` (crates/archive/src/selection.rs) puts `source.N/` before every path, and `Manifest::new` applies the wire's 16 MiB to that
-listing, which never leaves the worker. By reading, a path within 9 bytes of 4,095 fails likewise.
+**Cause.** `Selection::new` puts `source.N/` before every path, and the wire's 16 MiB were applied to that listing, which never leaves the worker.
 
-**Lead.** Stage into the folder `source.N` with the paths as they are, and make the parameters' links apart.
+**Fix.** That listing has no such limit.
+
+**Test.** `testing/regressions/results/a-step-cannot-take-a-result-near-the-limit-of-names.py`.

@@ -161,6 +161,12 @@ impl Header {
 impl Manifest {
     /// `found` must be sorted by path.
     pub fn new(streams: [u64; 2], found: Vec<impl Into<Found>>) -> Result<Self, Error> {
+        let manifest = Self::local(streams, found)?;
+        Header::decode(manifest.head()).map(|_| manifest)
+    }
+
+    /// Likewise for one that is never sent, whose listing may be longer than a reader allows.
+    pub(crate) fn local(streams: [u64; 2], found: Vec<impl Into<Found>>) -> Result<Self, Error> {
         let (files, rest): (Vec<_>, Vec<_>) = found
             .into_iter()
             .map(Into::into)
@@ -186,10 +192,7 @@ impl Manifest {
             }
         }
         let listing_len = head.len() - Header::BYTES;
-        if listing_len > MAX_LISTING_BYTES {
-            return Err(Error::Malformed("the listing is too long"));
-        }
-        let header = Header { listing_len: listing_len as u32, streams };
+        let header = Header { listing_len: listing_len.try_into().unwrap_or(u32::MAX), streams };
         head[..Header::BYTES].copy_from_slice(&header.encode());
         head[0] = if is_detailed { DETAILED_VERSION } else { PLAIN_VERSION };
         let streams = [0, 1].map(|stream| Entry {

@@ -48,7 +48,7 @@ impl Selection {
             found.insert(entry.path.clone(), (Found { entry, target, modified }, Some(member)));
         }
         let (found, members): (Vec<Found>, Vec<_>) = found.into_values().unzip();
-        let manifest = Manifest::new([0, 0], found)?;
+        let manifest = Manifest::local([0, 0], found)?;
         let places = (STREAM_NAMES.len()..).map(|new| manifest.span(new).start);
         let moves = members.into_iter().zip(places).filter_map(|(old, to)| Some((old?, to)));
         let mut moves = Vec::from_iter(moves.map(|(old, to)| (result.span(old), to)));
