@@ -54,7 +54,10 @@ pub fn init(dir: &Path, options: InitOptions) -> Result<Address> {
         toml::to_string(&LinkConfig { relays, token, ca, ..LinkConfig::default() })? + TEMPLATE;
     Config::parse(&text)?;
     let _lock = create(dir)?;
-    for name in [IDENTITY, SETTINGS] {
+    // The identity comes last, so this very command may have been killed before it.
+    let is_repeat = !dir.join(JOURNAL).exists()
+        && fs::read_to_string(dir.join(SETTINGS)).is_ok_and(|found| found == text);
+    for name in [IDENTITY].into_iter().chain((!is_repeat).then_some(SETTINGS)) {
         ensure!(!dir.join(name).exists(), "{} already holds a worker's {name}", dir.display());
     }
     let identity = Identity::generate(&mut Rng::system());
