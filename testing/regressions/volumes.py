@@ -27,6 +27,55 @@ class Volume:
         )
 
 
+def sh(command):
+    subprocess.run(command, shell=True, check=True, stdout=subprocess.DEVNULL)
+
+
+def thin_disk(rig):
+    """Returns the pool and the disk. Only the disk's free blocks take no room in the pool."""
+    pool, disk = rig.small_disk(450, "pool"), rig.dir / "disk"
+    disk.mkdir()
+    # ext4 behaves like XFS with what was its default up to Linux 5.5. Without it, Linux 7.3 fails the later reads.
+    ext4 = "mkfs.ext4 -q -b 4096 -E lazy_itable_init=0", "loop,dioread_lock"
+    mkfs, options = ("mkfs.xfs -q", "loop") if shutil.which("mkfs.xfs") else ext4
+    sh(f"truncate -s 400M {pool}/image && {mkfs} {pool}/image && fallocate -l 400M {pool}/image")
+    sh(f"mount -o {options} {pool}/image {disk} && fstrim {disk}")
+    rig.mounts.insert(0, disk)
+    return pool, disk
+
+
+def drop_an_early_write(settings, seconds):
+    """The disk drops a job's first write, and another program syncs that file. The job runs on for `seconds`."""
+    with Rig() as rig:
+        (pool, disk), lab = thin_disk(rig), rig.lab
+        step = f"step() {{ touch {lab}/at-$1; until [ -e {lab}/go-$1 ]; do sleep 0.05; done; }}"
+        script = f"{step}; step 1; seq 400000 > reads; step 2; sleep {seconds}"
+        task = shell_task("sequence", script, more=f'{settings}\nreserve = "20MiB"')
+        rig.add_worker("w", rig.add_user(), under=disk, tasks=task)
+        rig.cli("submit", "w", "sequence", "--key", "FC1")
+        until((lab / "at-1").exists, "the start")
+        # So that the fault misses the journal.
+        rig.processes["w"].send_signal(signal.SIGSTOP)
+        sh(f"sync -f {disk}")
+        if not os.environ.get("CONTROL"):
+            subprocess.run(f"cat /dev/zero > {pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+        (lab / "go-1").touch()
+        until((lab / "at-2").exists, "the write")
+        with open(next(disk.rglob("reads")), "rb") as file:
+            with contextlib.suppress(OSError):
+                os.fdatasync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        (pool / "filler").unlink(missing_ok=True)
+        rig.processes["w"].send_signal(signal.SIGCONT)
+        (lab / "go-2").touch()
+        job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "40s")
+        expect_set_up(rig.processes["w"].poll() is None, "the fault reached the journal")
+        if job["state"] != "succeeded":
+            return need(job["state"] == "interrupted" and not os.environ.get("CONTROL"), f"{job}")
+        zeros = (rig.dir / "got/reads").read_bytes().count(0)
+        need(not zeros, f"it succeeded, but {zeros} of its bytes are zeros")
+
+
 def node_on_a_volume(rig, index):
     name, volume = f"relay{index}", Volume(rig, f"relay{index}")
     rig.kill(name)

@@ -40,7 +40,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{JobId, job::Span};
 
-pub use adoption::{kill_tasks_in, results_in, shims_in};
+pub use adoption::{interrupt_tasks_in, kill_tasks_in, results_in, shims_in};
 pub use os::{Siblings, failed_write, most_slots, remove_tree};
 pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of, run_folders_of};
 pub use runner::{Config, Runner};

@@ -39,13 +39,6 @@ pub fn is_met(out: &Path, pattern: &str) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Whether the pattern names this file of a result, or a folder that holds it.
-pub fn covers(pattern: &str, file: &Path) -> bool {
-    let glob = Pattern::new(&parts_of(pattern).join("/"));
-    let mut names = file.ancestors().filter(|it| !it.as_os_str().is_empty());
-    glob.is_ok_and(|glob| names.any(|it| glob.matches_path_with(it, GLOB)))
-}
-
 fn parts_of(pattern: &str) -> Vec<&str> {
     pattern.split('/').filter(|part| !matches!(*part, "" | ".")).collect()
 }

@@ -205,6 +205,7 @@ impl Runner {
     /// Deletes the inputs and output of a job that is not running. Blocks while it does so.
     pub fn discard(&self, job: JobId) {
         let folders = &self.0.folders;
+        let _ = fs::remove_file(folders.handover(&format!("{}.{job}", self.0.id)));
         for path in [
             Folders::job,
             Folders::started,

@@ -89,6 +89,14 @@ impl Slot {
         self.draft(format!("{}.last", self.id.slot), vec![exit(finished, files)])
     }
 
+    /// For the exit that was reported last, in case the shim does not outlive its worker. It goes
+    /// with the job's folder.
+    pub fn ahead(&self, job: JobId) -> Option<Draft> {
+        let (_, exit) = self.unacknowledged.last().filter(|it| it.1.finished.job == job)?;
+        let is_worth_it = exit.fingerprint.is_some() && matches!(exit.finished.end, End::Exited(_));
+        is_worth_it.then(|| self.draft(job.to_string(), vec![exit.clone()]))
+    }
+
     fn draft(&self, name: String, ends: Vec<Exit>) -> Draft {
         let supervisor = self.id.supervisor;
         let handover = Handover { supervisor, claims: None, exits: Vec::new(), running: None };

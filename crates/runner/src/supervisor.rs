@@ -261,7 +261,7 @@ impl Supervisor {
             tracing::warn!(slot = shim.slot, "a shim died with a job in its slot");
             let is_ours =
                 |it: os::Mark| it.is_of(self.mark) || it.supervisor() == self.setup.supervisor;
-            while let Err(error) = os::kill_marked(|it| is_ours(it) && it.slot() == shim.slot) {
+            while let Err(error) = os::kill_marked(|_, it| is_ours(it) && it.slot() == shim.slot) {
                 tracing::warn!(%error, "cannot yet kill a dead shim's task");
                 std::thread::sleep(RETRY_AFTER);
             }

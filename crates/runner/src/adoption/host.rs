@@ -25,6 +25,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(15);
 
 pub struct RealHost {
     folders: Folders,
+    supervisor: SupervisorId,
     former_names: Vec<PathBuf>,
     place: Hash,
     /// The [`proof`]s of earlier supervisors.
@@ -49,7 +50,7 @@ impl RealHost {
         let shims = holders(&folders)?;
         let is_ours = ours(&folders)?;
         let is_vacant = |slot| !shims.contains_key(&slot);
-        os::kill_marked(|it| is_ours(it) && is_vacant(it.slot()))?;
+        os::kill_marked(|_, it| is_ours(it) && is_vacant(it.slot()))?;
         let vacant = folders.slots()?.into_iter().filter(|&slot| is_vacant(slot));
         vacant.for_each(|slot| rescue(&folders, slot));
         let here = shims.iter().map(|(&slot, it)| it.id(slot)).collect();
@@ -60,6 +61,7 @@ impl RealHost {
             here,
             marks: marks.collect(),
             folders,
+            supervisor,
             former_names,
             place,
             proofs,
@@ -183,7 +185,9 @@ impl Host for RealHost {
         let marks = Vec::from_iter(shims.iter().filter_map(|it| self.marks.get(it)));
         let here = shims.iter().filter(|it| self.here.contains(it));
         let (ours, slots) = (self.folders.mark(), Vec::from_iter(here.map(|it| it.slot)));
-        os::kill_marked(|it| marks.contains(&&it) || it.is_of(ours) && slots.contains(&it.slot()))?;
+        os::kill_marked(|_, it| {
+            marks.contains(&&it) || it.is_of(ours) && slots.contains(&it.slot())
+        })?;
         slots.into_iter().for_each(|slot| rescue(&self.folders, slot));
         self.here.retain(|shim| !shims.contains(shim));
         self.marks.retain(|shim, _| !shims.contains(shim));
@@ -204,7 +208,9 @@ impl Host for RealHost {
     }
 
     fn handovers(&mut self) -> io::Result<Vec<String>> {
-        self.folders.handover_names()
+        let (mut names, own) = (self.folders.handover_names()?, self.supervisor.to_string());
+        names.retain(|name| !name.starts_with(&own));
+        Ok(names)
     }
 
     fn read_handover(&self, name: &str) -> io::Result<Option<Handover>> {
@@ -265,16 +271,30 @@ pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
 /// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
 /// until none is alive. Their jobs will be interrupted.
 pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
-    let Some(dir) = if_present(dir.canonicalize())? else { return Ok(()) };
+    kill_all_but(dir, |_| false).map(drop)
+}
+
+/// Likewise, but spares the shims that hold output which their disk has refused. Returns how many.
+pub fn interrupt_tasks_in(dir: &Path) -> io::Result<usize> {
+    kill_all_but(dir, |shim| shim.has_unsaved)
+}
+
+fn kill_all_but(dir: &Path, is_spared: fn(&SlotHolder) -> bool) -> io::Result<usize> {
+    let Some(dir) = if_present(dir.canonicalize())? else { return Ok(0) };
     let folders = Folders::at(dir);
     let (mut marks, others): (Vec<_>, Vec<_>) = adopted(&folders)?.into_iter().unzip();
     let shims =
         Vec::from_iter(holders(&folders)?.into_values().chain(others.into_iter().flatten()));
     // They have the mark of the name that the folder had when they started.
     marks.extend(shims.iter().filter_map(SlotHolder::mark));
-    shims.iter().for_each(SlotHolder::kill);
+    let (spared, doomed): (Vec<_>, Vec<_>) = shims.into_iter().partition(is_spared);
+    spared.iter().for_each(SlotHolder::interrupt);
+    doomed.iter().for_each(SlotHolder::kill);
     let is_ours = ours(&folders)?;
-    os::kill_marked(|it| is_ours(it) || marks.contains(&it))
+    os::kill_marked(|pid, it| {
+        (is_ours(it) || marks.contains(&it)) && !spared.iter().any(|shim| shim.is(pid))
+    })?;
+    Ok(spared.len())
 }
 
 /// Tells this folder's processes. An earlier release's mark may be that of another container's

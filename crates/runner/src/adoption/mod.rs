@@ -15,8 +15,8 @@ use crate::handover::{Exit, Handover};
 use crate::slot::JobFiles;
 use crate::{Adoptee, End, Finished, Output, ShimId, SupervisorId, folders};
 pub use host::{
-    RealHost, has_old_shims, is_running_in, kill_tasks_in, results_in, salvage, salvage_notes,
-    shims_in,
+    RealHost, has_old_shims, interrupt_tasks_in, is_running_in, kill_tasks_in, results_in, salvage,
+    salvage_notes, shims_in,
 };
 
 /// This machine's processes, and the runner's folder. An error may pass.

@@ -113,9 +113,9 @@ impl Children {
     }
 
     /// The shim's children, but for the task's own process.
-    pub fn orphans(&self, task: &Process, out: &Path, outputs: &[String]) -> Vec<Orphan> {
+    pub fn orphans(&self, task: &Process, out: &Path) -> Vec<Orphan> {
         let pids = children_of(process::getpid()).into_iter().filter(|&pid| !task.is(pid));
-        pids.map(|pid| Orphan { writing: writing(pid, out, outputs), ..self.orphan(pid) }).collect()
+        pids.map(|pid| Orphan { writing: writing(pid, out), ..self.orphan(pid) }).collect()
     }
 
     /// Notes who runs under whom, which an orphan no longer shows.
@@ -169,7 +169,7 @@ fn repeats_a_status(pid: Pid, name: &str, status: Status) -> bool {
 }
 
 /// What a process and those under it are writing in `out`.
-fn writing(top: Pid, out: &Path, outputs: &[String]) -> Writing {
+fn writing(top: Pid, out: &Path) -> Writing {
     let (mut all, mut pending) = (Writing::default(), vec![top]);
     while let Some(pid) = pending.pop() {
         pending.extend(children_of(pid));
@@ -178,10 +178,7 @@ fn writing(top: Pid, out: &Path, outputs: &[String]) -> Writing {
         if procfs::awaits_one_of(pid, &STOP_SIGNALS) {
             continue;
         }
-        for file in files.iter().filter_map(|it| it.strip_prefix(out).ok()) {
-            let an_output = outputs.iter().any(|it| crate::outputs::covers(it, file));
-            all |= Writing { any_file: true, an_output, from_a_pipe };
-        }
+        all |= Writing { any_file: !files.is_empty(), from_a_pipe };
     }
     all
 }

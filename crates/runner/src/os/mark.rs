@@ -98,16 +98,16 @@ pub fn marked() -> io::Result<Vec<(Pid, Mark)>> {
 }
 
 /// Kills the processes that `pick` wants, and waits until none is alive.
-pub fn kill_marked(pick: impl Fn(Mark) -> bool) -> io::Result<()> {
+pub fn kill_marked(pick: impl Fn(Pid, Mark) -> bool) -> io::Result<()> {
     loop {
         let mut killed = None;
-        for (pid, _) in marked()?.into_iter().filter(|(_, mark)| pick(*mark)) {
+        for (pid, _) in marked()?.into_iter().filter(|&(pid, mark)| pick(pid, mark)) {
             let handle = match process::pidfd_open(pid, PidfdFlags::empty()) {
                 Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => continue,
                 handle => handle?,
             };
             // Checked again now that the handle pins the process: its number may be reused.
-            if Mark::of(pid).is_some_and(&pick)
+            if Mark::of(pid).is_some_and(|it| pick(pid, it))
                 && !wait_readable(&[handle.as_fd()], Some(Duration::ZERO))[0]
             {
                 let _ = process::pidfd_send_signal(&handle, Signal::KILL);

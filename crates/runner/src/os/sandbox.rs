@@ -271,19 +271,24 @@ fn hide_processes() -> io::Result<()> {
 /// The least that stops a task from inspecting other processes. Any Landlock domain does, but one
 /// with file rights also forbids mounts, and so containers.
 fn guard_processes(namespace: Namespace) -> io::Result<Option<OwnedFd>> {
-    // The kernel's own check for ptrace is enough: the task has no capability, its shim has
-    // some, and all others are in another user namespace.
-    if namespace == Namespace::UserAndMounts && !process::geteuid().is_root() {
-        return Ok(None);
+    match scope_signals()? {
+        Some(rules) => finish(rules).map(Some),
+        // The kernel's own check for ptrace is enough: the task has no capability, its shim has
+        // some, and all others are in another user namespace.
+        None if namespace == Namespace::UserAndMounts && !process::geteuid().is_root() => Ok(None),
+        None => allow_everything().map(Some),
     }
+}
+
+/// Rules that keep a task's signals inside its job. Scopes came in Linux 6.12. RHEL 9.7 reports
+/// that version of Landlock, yet lacks this one.
+fn scope_signals() -> io::Result<Option<RulesetCreated>> {
     let strict = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
-    let rules = match strict.scope(Scope::Signal).map(Ruleset::create) {
-        Ok(Ok(rules)) => finish(rules),
+    match strict.scope(Scope::Signal).map(Ruleset::create) {
+        Ok(Ok(rules)) => Ok(Some(rules)),
         Ok(Err(error)) if !is_unknown_to_kernel(&error) => Err(io::Error::other(error)),
-        // Scopes came in Linux 6.12. RHEL 9.7 reports that version of Landlock, yet lacks this one.
-        _ => allow_everything(),
-    };
-    rules.map(Some)
+        _ => Ok(None),
+    }
 }
 
 fn is_unknown_to_kernel(error: &RulesetError) -> bool {
@@ -302,9 +307,13 @@ fn allow_everything() -> io::Result<OwnedFd> {
     finish(forbid(allowed)?.add_rule(root).map_err(io::Error::other)?)
 }
 
-/// Rules that refuse `rights` wherever no rule is added.
+/// Rules that refuse `rights` wherever no rule is added, and signals to other jobs if they can.
 fn forbid(rights: BitFlags<AccessFs>) -> io::Result<RulesetCreated> {
-    Ruleset::default().handle_access(rights).and_then(Ruleset::create).map_err(io::Error::other)
+    let mut rules = Ruleset::default().handle_access(rights);
+    if scope_signals()?.is_some() {
+        rules = rules.and_then(|it| it.scope(Scope::Signal));
+    }
+    rules.and_then(Ruleset::create).map_err(io::Error::other)
 }
 
 fn finish(rules: RulesetCreated) -> io::Result<OwnedFd> {

@@ -2,11 +2,12 @@
 //!
 //! The lock's length is the ID of the shim's supervisor. So it needs no room on the disk, no copy
 //! of the folder has it, and it ends with the shim. A read lock says that the shim has no task, and
-//! stays only to save output.
+//! stays only to save output. A second lock says that it holds output which its disk has refused.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
@@ -15,17 +16,22 @@ use rustix::process::{self, Pid, Signal};
 use super::{Mark, check, procfs};
 use crate::{ShimId, SupervisorId, folders};
 
+/// Beyond the longest lock of a supervisor, so that Linux never merges the two.
+const UNSAVED: Range<i64> = 3 << 61..(3 << 61) + 1;
+
 /// The shim's side. Closing any handle of the file in its process gives the slot up.
 pub struct SlotLock {
     path: PathBuf,
     supervisor: SupervisorId,
     file: RefCell<File>,
+    has_unsaved: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
 pub struct SlotHolder {
     pub supervisor: SupervisorId,
     pub is_only_saving: bool,
+    pub has_unsaved: bool,
     /// `None` from another PID namespace.
     pid: Option<Pid>,
 }
@@ -34,8 +40,8 @@ impl SlotLock {
     /// Waits for the slot.
     pub fn acquire(path: PathBuf, supervisor: SupervisorId) -> io::Result<Self> {
         let file = folders::open_private(&path)?;
-        lock(&file, libc::F_SETLKW, libc::F_WRLCK, supervisor.0 as i64)?;
-        Ok(Self { path, supervisor, file: file.into() })
+        lock(&file, libc::F_SETLKW, libc::F_WRLCK, 0..supervisor.0 as i64)?;
+        Ok(Self { path, supervisor, file: file.into(), has_unsaved: false.into() })
     }
 
     /// Takes the lock again if the file has been replaced, as by the restore of a backup.
@@ -43,15 +49,25 @@ impl SlotLock {
         let is_replaced = super::is_removed(&self.file.borrow());
         if is_replaced
             && let Ok(file) = File::options().read(true).write(true).open(&self.path)
-            && lock(&file, libc::F_SETLK, libc::F_WRLCK, self.supervisor.0 as i64).is_ok()
+            && lock(&file, libc::F_SETLK, libc::F_WRLCK, 0..self.supervisor.0 as i64).is_ok()
         {
             self.file.replace(file);
+            self.mark_unsaved(self.has_unsaved.take());
         }
     }
 
     /// Asks the next worker to spare this shim, which has run its last task.
     pub fn mark_only_saving(&self) {
-        let _ = lock(&self.file.borrow(), libc::F_SETLK, libc::F_RDLCK, self.supervisor.0 as i64);
+        let _ =
+            lock(&self.file.borrow(), libc::F_SETLK, libc::F_RDLCK, 0..self.supervisor.0 as i64);
+    }
+
+    /// Asks `worker stop --kill` to spare this shim, or no longer to.
+    pub fn mark_unsaved(&self, has_unsaved: bool) {
+        if self.has_unsaved.replace(has_unsaved) != has_unsaved {
+            let kind = if has_unsaved { libc::F_WRLCK } else { libc::F_UNLCK };
+            let _ = lock(&self.file.borrow(), libc::F_SETLK, kind, UNSAVED);
+        }
     }
 
     /// Whether the worker's folder has been deleted.
@@ -62,11 +78,14 @@ impl SlotLock {
 
 impl SlotHolder {
     pub fn of(file: &File) -> io::Result<Option<Self>> {
-        let held = lock(file, libc::F_GETLK, libc::F_WRLCK, 1)?;
+        let held = lock(file, libc::F_GETLK, libc::F_WRLCK, 0..1)?;
         let (supervisor, pid) = (SupervisorId(held.l_len as u64), Pid::from_raw(held.l_pid.max(0)));
         let kind = i32::from(held.l_type);
         let is_only_saving = kind == libc::F_RDLCK;
-        Ok((kind != libc::F_UNLCK).then_some(Self { supervisor, is_only_saving, pid }))
+        let second = lock(file, libc::F_GETLK, libc::F_WRLCK, UNSAVED);
+        let has_unsaved =
+            is_only_saving || second.is_ok_and(|it| i32::from(it.l_type) != libc::F_UNLCK);
+        Ok((kind != libc::F_UNLCK).then_some(Self { supervisor, is_only_saving, has_unsaved, pid }))
     }
 
     pub fn id(&self, slot: u16) -> ShimId {
@@ -89,6 +108,11 @@ impl SlotHolder {
         self.signal(Signal::CONT);
     }
 
+    /// Its job then ends as interrupted, however its task does.
+    pub fn interrupt(&self) {
+        self.signal(Signal::TERM);
+    }
+
     pub fn kill(&self) {
         self.signal(Signal::KILL);
     }
@@ -102,12 +126,13 @@ fn lock(
     file: &File,
     command: libc::c_int,
     kind: libc::c_int,
-    length: i64,
+    bytes: Range<i64>,
 ) -> io::Result<libc::flock> {
     // SAFETY: all zeros is a range from the file's start, and the call touches only that struct.
     unsafe {
         let mut range: libc::flock = std::mem::zeroed();
-        (range.l_type, range.l_len) = (kind as _, length);
+        (range.l_type, range.l_start, range.l_len) =
+            (kind as _, bytes.start, bytes.end - bytes.start);
         check(libc::fcntl(file.as_raw_fd(), command, &mut range)).map(|_| range)
     }
 }

@@ -43,6 +43,11 @@ impl Shim<'_> {
         }
     }
 
+    /// `in_job` says whether the present job has output that only the shim holds.
+    pub(super) fn show_unsaved(&self, in_job: bool) {
+        self.lock.mark_unsaved(in_job || self.has_unsaved_output());
+    }
+
     fn has_unsaved_output(&self) -> bool {
         self.keepers.borrow().iter().any(|it| !it.is_finished())
     }

@@ -38,6 +38,7 @@ pub use folder_check::Counter;
 use folder_check::OutFolder;
 use logs::Logs;
 use move_check::{MoveCheck, Parents};
+use write_check::WriteCheck;
 
 /// The only argument of a shim.
 pub const FLAG: &str = "--job-shim";
@@ -101,6 +102,7 @@ struct Running {
     counter: Counter,
     out: OutFolder,
     moves: MoveCheck,
+    writes: WriteCheck,
 }
 
 impl<'a> Shim<'a> {
@@ -156,6 +158,7 @@ impl<'a> Shim<'a> {
             offers.receive(&mut buffer).map(wire::decode::<Offer>).transpose()?
         {
             // All that is slow comes before the claim, while the job can still be recalled.
+            self.clear_write_errors(&offer);
             let input_list = self.list_inputs(&offer);
             let offered = Instant::now();
             let turns = self.turns.filter(|_| self.slot.is_open(offer.ticket));
@@ -179,6 +182,7 @@ impl<'a> Shim<'a> {
                 return Ok(());
             }
             self.slot.handle_reported(offer.ticket, &finished, &self.folders);
+            self.write_exit_ahead(&offer.launch, &finished);
             self.send(&wire::encode(&Report::Done(offer.ticket, finished))?)?;
             // After the report, since a large scratch folder takes a while.
             self.remove_scratch();
@@ -201,6 +205,27 @@ impl<'a> Shim<'a> {
             collect::remove_scratch(&workspace);
             // The next job tries again.
             let _ = self.clear_slot();
+        }
+    }
+
+    /// A write that the disk dropped before a reagent's start must not spoil it.
+    fn clear_write_errors(&self, Offer { ticket, launch }: &Offer) {
+        if launch.consumes && !launch.yields && self.slot.is_open(*ticket) {
+            let slot = self.folders.slot(self.setup.slot);
+            let _ = WriteCheck::start(&slot).and_then(|it| it.finish());
+        }
+    }
+
+    /// The worker may take minutes to hash a reagent's output, and the machine may not last that long.
+    /// After an error, the report alone has to do.
+    fn write_exit_ahead(&mut self, launch: &Launch, finished: &Finished) {
+        if launch.consumes
+            && !launch.yields
+            && let Some(draft) = self.slot.ahead(finished.job)
+            && let path = self.folders.handover(&draft.name)
+            && let Some(handover) = draft.vouch(&mut self.folders)
+        {
+            let _ = handover.write(&path, self.setup.slot);
         }
     }
 
@@ -271,13 +296,24 @@ impl<'a> Shim<'a> {
         self.lock.renew();
         let counter = Counter::renew(self.counter.take(), &self.folders, self.slot.id())?;
         let out = OutFolder::open(self.folders.full_name(&workspace.join(OUT)))?;
-        let moves = MoveCheck::new(&self.parents);
+        let (moves, writes) = (MoveCheck::new(&self.parents), WriteCheck::start(&workspace)?);
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.
         self.children.take_signals();
         let (process, logs) = self.spawn_in(launch, number.value)?;
-        Ok(Running { process, logs, workspace, began, started_ms, number, counter, out, moves })
+        Ok(Running {
+            process,
+            logs,
+            workspace,
+            began,
+            started_ms,
+            number,
+            counter,
+            out,
+            moves,
+            writes,
+        })
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {

@@ -100,9 +100,9 @@ pub struct Launch {
     /// Patterns that must each match something in the output folder.
     #[n(10)]
     pub(crate) outputs: Vec<String>,
-    /// Whether its task consumes something, so that even its scratch files may be all that it gave.
+    /// Whether its task consumes something, so that it cannot be run again.
     #[n(12)]
-    pub(crate) keeps_scratch: bool,
+    pub(crate) consumes: bool,
     /// Running jobs with the same one get different numbers. The caller fills it in.
     #[n(13)]
     pub pool: Hash,
@@ -253,7 +253,7 @@ impl Task {
             yields: false,
             key: None,
             outputs,
-            keeps_scratch: self.require_key,
+            consumes: self.require_key,
         })
     }
 

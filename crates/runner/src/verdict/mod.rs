@@ -201,7 +201,7 @@ impl Verdict {
 
     fn name_the_stopped(&mut self) {
         let (names, undeclared) = (list(&self.names_left(|_| true)), self.undeclared());
-        let writers = self.names_left(|it| it.writing.an_output);
+        let writers = self.names_left(|it| it.writing.any_file);
         let note = format!("it left processes running, which were stopped: {names}");
         if !undeclared.is_empty() {
             self.remarks.fail(format!(
@@ -211,8 +211,10 @@ impl Verdict {
             ));
         } else if !writers.is_empty() {
             let writers = list(&writers);
-            self.remarks
-                .fail(format!("{note}; {writers} still had one of its `outputs` open for writing"));
+            self.remarks.fail(format!(
+                "{note}; {writers} still had a file of the result open for writing; stop it in the \
+                 task, or send its standard error there too if that is only a log"
+            ));
         } else if !names.is_empty() {
             self.remarks.note(note);
         }

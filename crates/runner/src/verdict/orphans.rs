@@ -49,8 +49,6 @@ pub struct Orphan {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Writing {
     pub any_file: bool,
-    /// One that the task's `outputs` name.
-    pub an_output: bool,
     /// The writer's input is a pipe, as a compressor's is, so it may hold data that is nowhere else.
     pub from_a_pipe: bool,
 }
@@ -58,7 +56,6 @@ pub struct Writing {
 impl BitOrAssign for Writing {
     fn bitor_assign(&mut self, other: Self) {
         self.any_file |= other.any_file;
-        self.an_output |= other.an_output;
         self.from_a_pipe |= other.from_a_pipe;
     }
 }

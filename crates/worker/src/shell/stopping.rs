@@ -81,8 +81,14 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
     let (_lock, _) = stop_process(dir, false).await?;
     let jobs = sealrun_runner::run_folder_of(dir)?;
     if tasks == RunningTasks::Kill {
-        let killed = on_thread(move || sealrun_runner::kill_tasks_in(&jobs)).await;
-        return killed.context("cannot kill the tasks");
+        let killed = on_thread(move || sealrun_runner::interrupt_tasks_in(&jobs)).await;
+        let jobs = killed.context("cannot kill the tasks")?;
+        if jobs > 0 {
+            tracing::warn!(
+                jobs,
+                "the disk has refused some logs, which wait in memory; make room before a reboot"
+            );
+        }
     }
     Ok(())
 }

@@ -36,8 +36,6 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Shorter jobs are spared the cost of a watch on their files.
 const WATCH_FILES_AFTER: Duration = Duration::from_millis(500);
-/// Shorter jobs are spared a sync of the whole disk, and only their own files are asked for errors.
-const WATCH_DISK_AFTER: Duration = Duration::from_secs(5);
 /// A process can fork while it is being killed, so the kill is repeated.
 const KILL_EVERY: Duration = Duration::from_millis(20);
 /// A task is stopped at once when its logs are this far past `max_output`. Two pipes hold as much.
@@ -54,8 +52,18 @@ pub fn watch(
     running: Running,
     turn: Option<Turn>,
 ) -> io::Result<Finished> {
-    let Running { process, logs, workspace, began, started_ms, number, counter, out, moves } =
-        running;
+    let Running {
+        process,
+        logs,
+        workspace,
+        began,
+        started_ms,
+        number,
+        counter,
+        out,
+        moves,
+        writes,
+    } = running;
     let mut watch = Watch {
         shim,
         offer,
@@ -65,7 +73,7 @@ pub fn watch(
         counter,
         out,
         moves,
-        writes: None,
+        writes,
         files: None,
         watch_files_at: (!offer.launch.end_rules.rewinds).then(|| began + WATCH_FILES_AFTER),
         began,
@@ -142,7 +150,7 @@ struct Watch<'a> {
     counter: Counter,
     out: OutFolder,
     moves: MoveCheck,
-    writes: Option<WriteCheck>,
+    writes: WriteCheck,
     files: Option<FileCheck>,
     watch_files_at: Option<Instant>,
     began: Instant,
@@ -196,10 +204,11 @@ impl Watch<'_> {
 
     /// Returns whether no process is left.
     fn reap(&mut self) -> bool {
-        if self.shim.children.take_signals() {
+        let was_signalled = self.shim.children.take_signals();
+        let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
+        if was_signalled || none_left && self.shim.children.take_signals() {
             self.verdict.handle_shutdown();
         }
-        let (reaped, none_left) = self.shim.children.reap(&mut self.process, &mut self.cpu_time);
         let now = self.began.elapsed();
         for child in reaped {
             match child {
@@ -335,7 +344,7 @@ impl Watch<'_> {
             children.trace(&self.process);
         }
         let out = self.shim.folders.full_name(&self.workspace.join(OUT));
-        let orphans = children.orphans(&self.process, &out, &launch.outputs);
+        let orphans = children.orphans(&self.process, &out);
         if self.verdict.handle_look(orphans, self.disk_failing, self.began.elapsed()) {
             self.terminate(Instant::now(), None);
         }
@@ -368,9 +377,6 @@ impl Watch<'_> {
         self.mark_started();
         if self.disk_failing {
             self.save();
-        }
-        if self.writes.is_none() && self.began.elapsed() >= WATCH_DISK_AFTER {
-            self.writes = WriteCheck::start(self.workspace.clone()).ok();
         }
         let launch = &self.offer.launch;
         if launch.stops_at_limit && self.result_bytes() > launch.max_output {
@@ -424,6 +430,7 @@ impl Watch<'_> {
 
     fn save(&mut self) {
         self.disk_failing = self.logs.save(&self.shim.folders).is_err();
+        self.shim.show_unsaved(self.disk_failing);
     }
 
     /// Lets the next run say truthfully that the job started, should this one never report it.

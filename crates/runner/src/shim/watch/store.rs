@@ -1,14 +1,17 @@
 //! Storing the output of a task whose processes are all gone.
 
 use std::io;
+use std::time::Duration;
 
 use super::Watch;
 use crate::collect::{Collection, Scratch};
 use crate::folders::{self, HOME, INPUTS, OUT, TMP};
 use crate::shim::logs::MEMORY_BYTES;
 use crate::shim::unstored::Unstored;
-use crate::shim::write_check::WriteCheck;
 use crate::{End, inputs, os};
+
+/// A shorter job that can be run again is spared a sync of the whole disk.
+const SYNC_AFTER: Duration = Duration::from_secs(5);
 
 impl Watch<'_> {
     /// Spares a job that left nothing but a little in its logs the cost of a collection.
@@ -50,9 +53,11 @@ impl Watch<'_> {
         let (mut file_bytes, mut has_warned) = (None, false);
         loop {
             let Err(error) = self.try_to_store_output(&mut file_bytes) else {
+                self.shim.show_unsaved(false);
                 self.sync_files(file_bytes > Some(0));
                 return true;
             };
+            self.shim.show_unsaved(true);
             if !std::mem::replace(&mut has_warned, true) {
                 let job = self.offer.launch.job;
                 self.shim.warn(format!("job {job} waits to save its output: {error}"));
@@ -80,7 +85,8 @@ impl Watch<'_> {
     fn sync_files(&mut self, has_files: bool) {
         if self.order.is_none()
             && (has_files || self.offer.launch.has_inputs)
-            && let Some(Err(error)) = self.writes.take().map(WriteCheck::finish)
+            && (self.offer.launch.consumes || self.began.elapsed() >= SYNC_AFTER)
+            && let Err(error) = self.writes.finish()
         {
             self.verdict.handle_failed_write(&error);
         }
@@ -107,7 +113,7 @@ impl Watch<'_> {
                 } else {
                     &[]
                 };
-                let scratch = if launch.keeps_scratch { Scratch::Keep } else { Scratch::Delete };
+                let scratch = if launch.consumes { Scratch::Keep } else { Scratch::Delete };
                 let path = &self.workspace;
                 *file_bytes.insert(
                     Collection::new(folders, launch.job, path, self.verdict.remarks())

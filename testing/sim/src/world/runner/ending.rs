@@ -155,8 +155,8 @@ impl Ending {
             Self::DaemonLeavesAWriter => ("gzip", EXIT_MS, soon, KILLED, Failed),
         };
         let from_a_pipe = self == Self::CompressorIsTerminated;
-        let an_output = self == Self::DaemonStillWritesAnOutput;
-        let writing = Writing { any_file: from_a_pipe || an_output, an_output, from_a_pipe };
+        let any_file = from_a_pipe || self == Self::DaemonStillWritesAnOutput;
+        let writing = Writing { any_file, from_a_pipe };
         let is_child = matches!(self, Self::DaemonLeavesAChild | Self::DaemonLeavesAWriter);
         let ancestors = is_child.then(|| DAEMON.into()).into_iter().collect();
         let orphan = Orphan { pid: 2, name: name.into(), ancestors, writing };

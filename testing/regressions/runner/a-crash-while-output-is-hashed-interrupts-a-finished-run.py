@@ -1,0 +1,41 @@
+"""A worker and its shims die after a reagent's exit, and before its output is hashed. CONTROL=1 spares the shims."""
+
+from steps import *
+
+
+def crash(then):
+    with Rig() as rig:
+        go = rig.lab / "go"
+        script = f"echo began >> {rig.counter}; until [ -e {go} ]; do sleep 0.1; done; seq 99999 > reads"
+        rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more="require_key = true"))
+        rig.cli("submit", "w", "seq", "--key", "FC1")
+        until(lambda: rig.starts()["began"], "the start")
+        worker = rig.processes["w"]
+        worker.send_signal(signal.SIGSTOP)
+        go.touch()
+        # The shim clears its slot once it has reported.
+        until(lambda: not list(rig.dir.glob("w.jobs/work/*/*")), "the task's end", 60)
+        if not os.environ.get("CONTROL"):
+            for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
+                for shim in children.read_text().split():
+                    os.kill(int(shim), signal.SIGKILL)
+        rig.kill("w")
+        then(next(rig.dir.glob("w.jobs/jobs/*/out/reads")))
+        start(rig)
+        job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "60s")
+        rig.cli("run", "w", "seq", "--key", "FC2", "--wait", "60s")
+        until(lambda: not list(rig.dir.glob("w.jobs/handovers/*")), "the handovers to go")
+        return job["state"], len((rig.dir / "got/reads").read_text().split())
+
+
+def case_the_run_succeeds():
+    end = crash(then=lambda reads: None)
+    need(end == ("succeeded", 99999), f"{end}")
+
+
+def case_it_does_not_if_its_output_has_changed():
+    end = crash(then=lambda reads: reads.write_text("1\n"))
+    need(end == ("interrupted", 1), f"{end}")
+
+
+main(globals())
