@@ -14,3 +14,10 @@ and small results. A worker's order to retire is only a permission, which the mi
 | Is a blob with an old list of readers copied? | It may have been deleted, or be the last copy of a live result. | Yes. No reader is served it, so the wrong guess costs only room. |
 | May a lab's mirrors copy left jobs from the relay's? | They cannot check an input's pieces. | No, so the move waits for those jobs. |
 | Who reads the copies? | Every all-clear, which would take as long as a scrub. Or only a stop that gives up the worker's own copy. | The stop. Until then the worker's disk is a further copy. |
+
+## The simulator's check
+
+A first check wanted two mirrors to *serve* each result after an all-clear, and failed in 9 of 40 stories of an absent worker. In the two that
+were traced, a member had heard nothing during a deletion and a revocation. Such a holder serves nobody, but a handover still takes its
+results. So the check now looks for the result's bytes in the files of each disk, as they were at the all-clear. That does not rest on what
+any mirror believes.

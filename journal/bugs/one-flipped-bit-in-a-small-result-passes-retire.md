@@ -1,18 +1,17 @@
-# One flipped bit still passes `worker retire` and the all-clear, if the result is a small one
+# One flipped bit in a small result passes `worker retire`
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/results/one-flipped-bit-in-a-small-result-passes-retire.py` shows it.
-ddc48bfc has it too. 7caef52e mended this only for large results.
+**Found by** a model that tested the real programs.
 
-**What a user does.** A reagent's result of 80 kB is uncollected, and one bit of it rots on one of its two holders. The lab retires the worker and throws its folder away.
-The host waits for the all-clear, and replaces the other holder's disk.
+**How it showed.** One bit of an uncollected result of 80 kB rotted on one of its two holders. The lab retired the worker, and the host
+replaced the other holder's disk after the all-clear. `fetch` then said `lost`, in 3 runs of 3.
 
-**What they see.** Every step succeeds. After `worker recover`, `fetch` says `lost`.
+**Cause.** [The reading before a stop](one-flipped-bit-passes-retire-and-the-all-clear.md) covered only the worker's own blobs, and a
+worker with no blob asked for none. Small results were counted from the mirrors' memory.
 
-**How often.** 3 of 3. With no flip (the control), 0 of 1. ddc48bfc: 1 of 1. A variant with six results lost nothing in 2 runs, and three results on ddc48bfc.
+**Fix.** The reading also covers the journal, the left items and their inputs, and every stop with proof asks for it. The stop needs a
+majority of members that have finished it and lack no result.
 
-**The cause.** `reread` in crates/mirror/src/blobs/rereads.rs reads only blobs. For results of up to 96 KiB, `needs_this_disk` goes by each mirror's `lacks_from`, which comes from memory.
-The holder finds the damage only later, and then sets its whole store aside.
+**Cost.** `retire` and `stop --wait` always need the bulk lane, and wait until two mirrors have read the journal, in steps of 64 entries.
 
-**The same mistake elsewhere.** By the code, left inputs in trays are not read either.
-
-**A lead for the fix.** Have the reread also check that worker's records in the store. Or send the witness every small result at each such stop.
+**Test.** `testing/regressions/results/one-flipped-bit-in-a-small-result-passes-retire.py`, and the simulator's
+`a_stop_counts_only_small_results_that_have_been_read`.

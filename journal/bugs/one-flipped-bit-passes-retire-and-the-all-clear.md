@@ -13,7 +13,6 @@ repaired before the stop succeeds. A copy that rots later still counts until a d
 **Test.** `testing/regressions/known/one-flipped-bit-passes-retire-and-the-all-clear.py`, and the simulator's
 `a_stop_counts_only_copies_that_have_been_read`.
 
-**Open.** Only the worker's blobs are read. Rot in a result of up to 96 KiB, or in a left input, still passes `retire`. The all-clear and a
-drain read nothing.
+**Later.** [Small results](one-flipped-bit-in-a-small-result-passes-retire.md) and [drains](a-drain-drops-the-last-sound-copy.md) had the same fault.
 
 **Cost.** `retire` and `stop --wait` take as long as the mirrors need to read that worker's blobs.

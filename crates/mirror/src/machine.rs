@@ -88,6 +88,7 @@ pub struct Mirror<D> {
     uptime_saved_at: Duration,
     maintenance_at: Duration,
     clean_at: Option<Duration>,
+    reread_at: Duration,
     follow_up_at: Option<Duration>,
 }
 
@@ -128,6 +129,7 @@ impl<D: Disk> Mirror<D> {
             uptime_saved_at: now.tick,
             maintenance_at: now.tick + settings.maintenance_interval,
             clean_at: None,
+            reread_at: now.tick,
             follow_up_at: None,
             store,
             settings,
@@ -198,6 +200,7 @@ impl<D: Disk> Mirror<D> {
         if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
             self.store.log.start_sync();
         }
+        self.reread_records(now)?;
         self.advance_surveys(now)?;
         self.advance_handovers(now)?;
         self.checks.handle_timeout(now.tick);
@@ -224,7 +227,7 @@ impl<D: Disk> Mirror<D> {
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])
-            .chain([self.steward.poll_timeout(), self.poll_fill_timeout()])
+            .chain([self.steward.poll_timeout(), self.poll_fill_timeout(), self.reread_timeout()])
             .flatten()
             .chain(self.surveyor.poll_timeout())
             .min()

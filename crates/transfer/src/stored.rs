@@ -199,12 +199,6 @@ impl Stored {
         }
     }
 
-    pub fn remove(&self) {
-        if let Err(error) = self.try_remove() {
-            tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
-        }
-    }
-
     /// For good: later writes fail. After an error, the files say what is left.
     pub fn try_remove(&self) -> io::Result<()> {
         let mut state = self.lock();

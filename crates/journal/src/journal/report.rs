@@ -70,12 +70,19 @@ impl<D: Disk> Journal<D> {
 
     /// Whether committed entries, or their results, may be on this disk alone.
     pub fn needs_this_disk(&self) -> bool {
-        let Some(manifest) = self.log.manifest() else { return false };
+        !self.is_whole_on(|_| true)
+    }
+
+    /// Whether a majority has all of those, among the members that count.
+    pub fn is_whole_on(&self, counts: impl Fn(Address) -> bool) -> bool {
+        let Some(manifest) = self.log.manifest() else { return true };
         let remains = |member: &Member| {
             let answered = self.mirrors.peers.get(member.address).map(|peer| peer.answered);
             self.health(member) != MirrorHealth::Lost && answered > self.mirrors.disk_goes_after
         };
-        !has_majority(&manifest.members, |it| remains(it) && self.results_owed_from(it).is_none())
+        has_majority(&manifest.members, |it| {
+            counts(it.address) && remains(it) && self.results_owed_from(it).is_none()
+        })
     }
 
     /// Says once that the relay has never heard of most members. A start says so by itself.

@@ -156,7 +156,7 @@ impl Writer {
                 |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let reread = Some(self.blobs.reread(worker, work.reread));
+            let reread = Some(self.blobs.reread([worker; 2], work.reread));
             let blank =
                 Report { stamp, moment: self.moment, unfetched, reread, ..Report::default() };
             let mut report = Report { listed, ..blank.clone() };

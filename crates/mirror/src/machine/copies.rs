@@ -101,7 +101,7 @@ impl<D: Disk> Mirror<D> {
         }
         for (to, ask) in output.asks {
             if to == self.identity.address() {
-                let answer = self.answer(&ask, now)?;
+                let answer = self.answer(to, &ask, now)?;
                 self.surveyor.handle_answer(to, ask.worker, answer, now.tick);
             } else {
                 self.commands
@@ -132,7 +132,7 @@ impl<D: Disk> Mirror<D> {
         is_allowed: bool,
         now: Now,
     ) -> Result<(), Error> {
-        let answer = if is_allowed { self.answer(ask, now)? } else { Answer::Nothing };
+        let answer = if is_allowed { self.answer(asker, ask, now)? } else { Answer::Nothing };
         self.tell(asker, ask, answer);
         Ok(())
     }
@@ -181,12 +181,21 @@ impl<D: Disk> Mirror<D> {
         self.store.spill()
     }
 
-    fn answer(&mut self, &Ask { worker, ref topic, .. }: &Ask, now: Now) -> Result<Answer, Error> {
+    fn answer(
+        &mut self,
+        asker: Address,
+        &Ask { worker, ref topic, reread, .. }: &Ask,
+        now: Now,
+    ) -> Result<Answer, Error> {
         Ok(match topic {
             Topic::Digest => {
+                let is_asked = reread.is_some() && asker != self.identity.address();
+                let blobs = self.blobs.as_ref().filter(|_| is_asked);
+                let unread = blobs.map_or(0, |it| it.reread([worker, asker], reread).unread);
+                let unread = (unread > 0).then(|| unread.try_into().unwrap_or(u32::MAX));
                 let withheld = self.store.worker(&worker).and_then(|it| it.results.as_ref()?.lacks);
                 let all = (self.holdings(worker, None, usize::MAX), withheld);
-                Answer::Digest(Hash::of(&codec::encode(&all)))
+                Answer::Digest(Hash::of(&codec::encode(&all)), unread)
             }
             &Topic::Page(after) => {
                 let (mut holdings, mut bytes) = (self.holdings(worker, after, PAGE_HOLDINGS), 0);

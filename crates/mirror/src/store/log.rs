@@ -263,6 +263,11 @@ impl<D: Disk> Log<D> {
         self.disk.remove(&name(segment))
     }
 
+    /// Asks the kernel to take the next reads of it from the disk itself.
+    pub fn evict(&mut self, segment: u32) {
+        self.disk.evict(&name(segment), 0..2 * MAX_SEGMENT_BYTES);
+    }
+
     fn close_segment(&mut self) {
         self.closed.insert(self.written.segment, self.written.offset);
         (self.written, self.file_bytes) =
@@ -284,9 +289,7 @@ impl<D: Disk> Log<D> {
     /// fresh memory. The first and last blocks stay, because they are still written to.
     fn evict_since(&mut self, before: Place) {
         let now = self.durable.place;
-        for segment in before.segment..now.segment {
-            self.disk.evict(&name(segment), 0..2 * MAX_SEGMENT_BYTES);
-        }
+        (before.segment..now.segment).for_each(|segment| self.evict(segment));
         let block = |place: Place| u64::from(place.offset) / CACHED_BYTES;
         if block(now) != block(before) {
             self.disk.evict(&name(now.segment), CACHED_BYTES..block(now) * CACHED_BYTES);

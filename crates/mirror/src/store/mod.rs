@@ -11,10 +11,12 @@ mod log;
 mod record;
 mod results;
 mod sweep;
+mod unread;
 
 pub use cleaner::Cleaner;
 pub use index::Worker;
 pub use record::{Change, Place, Placement, Record};
+pub use unread::Unread;
 
 use crate::{Error, Settings};
 use index::Index;

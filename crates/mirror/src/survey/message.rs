@@ -37,6 +37,9 @@ pub struct Ask {
     /// The newest that the asker knows.
     #[n(4)]
     pub set: Option<SetId>,
+    /// The asker is about to drop its copy. Each new number has the worker's data read from the disk.
+    #[n(5)]
+    pub reread: Option<u64>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -70,8 +73,9 @@ pub enum Answer {
     /// The worker no longer relies on the asker.
     #[n(1)]
     Moved,
+    /// With the pieces and records that [`Ask::reread`] has yet to reach, if there are any.
     #[n(2)]
-    Digest(#[n(0)] Hash),
+    Digest(#[n(0)] Hash, #[n(1)] Option<u32>),
     #[n(3)]
     Page(#[n(0)] Page),
     /// How many of the IDs were tried, and each item with the milliseconds that it has left.

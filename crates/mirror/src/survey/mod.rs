@@ -149,7 +149,9 @@ impl Surveyor {
         };
         let (names, rng) = ([self.own, worker], &mut self.rng);
         let stuck = watched.unsettled.filter(|_| watched.retries >= PATIENT_ROUNDS && !is_running);
-        let past = Past { settled: watched.settled, stuck };
+        // One reading serves all rounds under one set.
+        let reread = 1 + policy.set.map_or(0, |set| u64::from(set.tag));
+        let past = Past { reread, settled: watched.settled, stuck };
         self.rounds.insert(worker, Round::new(names, policy, parties, past, rng));
     }
 

@@ -40,7 +40,7 @@ pub struct Parties {
 pub enum Outcome {
     /// With the digest of what everybody held.
     Settled(Hash),
-    /// So many were short of copies as the round began, again with the digest.
+    /// So many were short of copies, or unread, as the round began, again with the digest.
     Short(u64, Hash),
     /// The worker no longer relies on this mirror. Only a member knows that it is no former one either.
     Moved {
@@ -49,9 +49,12 @@ pub enum Outcome {
     Unanswered,
 }
 
-/// The digests of earlier rounds.
+/// What a round takes from earlier ones.
 #[derive(Clone, Copy)]
 pub struct Past {
+    /// See [`Ask::reread`].
+    pub reread: u64,
+    /// The digest of the last one that found nothing short.
     pub settled: Option<Hash>,
     /// Of the last one, if several in a row have found things no better.
     pub stuck: Option<Hash>,
@@ -90,9 +93,10 @@ impl Round {
         past: Past,
         rng: &mut Rng,
     ) -> Self {
+        let reread = (!parties.members.contains(&own)).then_some(past.reread);
         Self {
             own,
-            ask: Ask { worker, nonce: rng.u64(), version, topic: Topic::Digest, set },
+            ask: Ask { worker, nonce: rng.u64(), version, topic: Topic::Digest, set, reread },
             waiting: &parties.needed | &parties.optional,
             parties,
             answers: BTreeMap::new(),
@@ -174,6 +178,11 @@ impl Round {
         match &self.ask.topic {
             Topic::Digest => {
                 self.digest = Hash::of(&codec::encode(&(&self.parties.members, &answers)));
+                for member in &self.parties.members {
+                    if let Some(&Answer::Digest(_, Some(unread))) = answers.get(member) {
+                        self.short += u64::from(unread);
+                    }
+                }
                 self.parties.needed = answers.into_keys().collect();
                 if self.past.settled != Some(self.digest) {
                     self.lacking_from = Some(0);

@@ -12,8 +12,9 @@ impl Replicator {
     /// [`Self::short`] then counts only once [`Self::is_reread`].
     pub fn recount(&mut self, now: Duration) {
         let reread = Reread { number: stamp(now), unread: u64::MAX };
-        for mirror in self.mirrors.iter_mut().filter(|it| !it.former && !self.blobs.is_empty()) {
+        for mirror in self.mirrors.iter_mut().filter(|it| !it.former) {
             mirror.reread.get_or_insert(reread);
+            mirror.window.probe_soon(now);
         }
         self.ask_afresh(|mirror| !mirror.former, now);
     }
@@ -23,7 +24,12 @@ impl Replicator {
         self.members().all(|it| it.reread.is_none() || it.copies.values().all(|it| it.is_empty()))
     }
 
-    /// How many pieces the mirror has yet to read.
+    /// The members that have read all that they have, the journal too.
+    pub fn reread_by(&self) -> Vec<Address> {
+        self.members().filter(|it| it.reread.is_none()).map(|it| it.address).collect()
+    }
+
+    /// How many pieces and records the mirror has yet to read.
     pub fn unread_on(&self, mirror: Address) -> Option<u64> {
         Some(self.members().find(|it| it.address == mirror)?.reread?.unread)
     }

@@ -72,6 +72,8 @@ pub enum BlobEvent {
     Short(Vec<Address>, usize),
     /// Since this was asked for, a quorum has reported each blob that this disk could supply.
     Recounted(u64),
+    /// A recount has begun, or its reading has got further. These members have finished theirs.
+    Reread(Vec<Address>),
     /// The mirrors have more of a new result than ever before. It is sent once a second at most.
     Copying,
     /// A quorum of the mirrors has this many of a new result's first chunks. It is sent when that changes.

@@ -84,7 +84,10 @@ impl Operation {
                 }
             }
             Self::Remove(id, stored) => {
-                stored.remove();
+                if let Err(error) = stored.try_remove() {
+                    tracing::warn!(blob = %id, %error, "cannot delete a blob yet");
+                    shelf.tell(Event::Unremoved(id));
+                }
                 shelf.tell(Event::Removed(id));
             }
         }

@@ -122,6 +122,11 @@ impl<D: Disk> Worker<D> {
                 self.space.short_of_copies = Some((members.clone(), *count));
                 Ok(())
             }
+            BlobEvent::Reread(members) => {
+                self.stop_proof.iter_mut().for_each(|proof| proof.reread_by.clone_from(members));
+                self.note_progress();
+                Ok(())
+            }
             &BlobEvent::Recounted(round) => {
                 self.stop_proof.iter_mut().for_each(|proof| proof.handle_recounted(round));
                 Ok(())

@@ -55,10 +55,11 @@ impl<D: Disk> Worker<D> {
 
     /// Whether the mirrors have shown, since the order to stop, that no result needs this disk.
     pub fn stop_verdict(&self) -> std::result::Result<(), Unproved> {
-        self.stop_proof.as_ref().filter(|_| self.serving).ok_or(Unproved::Journal)?.verdict()?;
+        let proof = self.stop_proof.as_ref().filter(|_| self.serving).ok_or(Unproved::Journal)?;
+        proof.verdict()?;
         if self.commits.has_outcome() {
             Err(Unproved::NewResults)
-        } else if self.journal.needs_this_disk() {
+        } else if !self.journal.is_whole_on(|member| proof.reread_by.contains(&member)) {
             Err(Unproved::Journal)
         } else if self.journal.is_leaving_mirrors() {
             Err(Unproved::Move)

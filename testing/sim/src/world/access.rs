@@ -53,6 +53,8 @@ pub struct Access {
     pub served: Vec<Served>,
     /// Each node that has ever served a job's deposit, and so has its bytes.
     pub holders: BTreeSet<(JobId, usize)>,
+    /// How each small result that a mirror has served ends.
+    pub result_ends: BTreeMap<JobId, [u8; 16]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,6 +180,8 @@ impl World {
                 let letter = key.open(&datagram.data, len).expect("the mirror is honest");
                 let job = letter.job;
                 self.access.holders.insert((job, *node));
+                let end = datagram.data[len as usize..].last_chunk();
+                self.access.result_ends.extend(end.map(|&end| (job, end)));
                 let by_key =
                     names.iter().any(|it| matches!(it, (Name::Key(_), old) if *old == job));
                 let rights = [Taken::Grant(*user), Taken::Result(job)];

@@ -24,6 +24,7 @@ pub struct BlobServer {
     calls: Vec<Call>,
     /// A batch is being written or synced.
     is_writing: bool,
+    is_rereading: bool,
     answers: VecDeque<Answer>,
 }
 
@@ -46,7 +47,7 @@ impl BlobServer {
         let blobs = Blobs::open(disk.folder(FOLDER), limits, mirror.identity().clone())?;
         mirror.set_blobs(blobs.clone());
         let (writer, calls, answers) = (Writer::new(blobs.clone(), rng), vec![], VecDeque::new());
-        Ok(Self { blobs, writer, calls, is_writing: false, answers })
+        Ok(Self { blobs, writer, calls, is_writing: false, is_rereading: false, answers })
     }
 
     /// Has the mirror check each new download.
@@ -81,6 +82,7 @@ impl World {
     /// Takes the answers that the store has released, and goes on with its fetches.
     pub(super) fn poll_blobs(&mut self, node: usize) {
         self.poll_copying(node);
+        self.poll_rereads(node);
         let Some(server) = self.nodes[node].blobs() else { return };
         // After a failure it is tried again.
         let _ = server.blobs.drop_unwanted();
@@ -88,6 +90,18 @@ impl World {
         server.answers.extend(std::iter::from_fn(|| server.blobs.poll_answer()));
         if was_idle && !server.answers.is_empty() {
             self.on_disk(node, Step::Read);
+        }
+    }
+
+    fn poll_rereads(&mut self, node: usize) {
+        let Some(server) = self.nodes[node].blobs() else { return };
+        let wakes_mirror = server.blobs.has_records_to_reread();
+        if server.blobs.has_rereads() && !std::mem::replace(&mut server.is_rereading, true) {
+            self.on_disk(node, Step::Reread);
+        }
+        if wakes_mirror {
+            let timeout = self.nodes[node].mirror().and_then(Mirror::poll_timeout);
+            self.wake_at(Who::Node(node), timeout);
         }
     }
 
@@ -118,9 +132,6 @@ impl World {
             Step::Sync(written) => {
                 server.writer.sync(written, |reply| commands.push(LinkCommand::Send(reply)))?;
                 server.is_writing = false;
-                if server.blobs.has_rereads() {
-                    self.on_disk(node, Step::Reread);
-                }
                 self.write_soon(node);
             }
             Step::Store(fetched) => {
@@ -129,9 +140,7 @@ impl World {
             }
             Step::Reread => {
                 server.blobs.reread_some();
-                if server.blobs.has_rereads() {
-                    self.on_disk(node, Step::Reread);
-                }
+                server.is_rereading = false;
             }
             Step::Read => {
                 commands.extend(
@@ -145,6 +154,7 @@ impl World {
         }
         self.send_from_mirror(node, Lane::Bulk, commands);
         self.poll_copying(node);
+        self.poll_rereads(node);
         Ok(())
     }
 

@@ -33,6 +33,28 @@ impl World {
         written.and_then(|()| file.sync()).expect("the disk is well");
     }
 
+    /// The files that hold a mirror's records, each with its bytes.
+    pub fn logs_on(&self, node: usize) -> Vec<(String, Vec<u8>)> {
+        use sealrun_storage::Disk;
+        let mut disk = self.nodes[node].disk.copy();
+        let names =
+            disk.list().expect("a copy is sound").into_iter().filter(|it| it.contains(".log"));
+        names.map(|name| (name.clone(), disk.read(&name).expect("a copy is sound"))).collect()
+    }
+
+    /// A byte amid its records. The mirror finds that out only if it reads them.
+    #[cfg(test)]
+    pub fn spoil_record(&mut self, node: usize) {
+        let is_used = |byte: &&mut u8| **byte != 0;
+        let sized =
+            |(name, mut bytes): (_, Vec<u8>)| (bytes.iter_mut().filter(is_used).count(), name);
+        let (used, name) = self.logs_on(node).into_iter().map(sized).max().expect("it has a log");
+        let node = &mut self.nodes[node];
+        node.disk
+            .edit(&name, |bytes| *bytes.iter_mut().filter(is_used).nth(used / 2).unwrap() ^= 1);
+        node.is_damaged = true;
+    }
+
     /// Of the blob of which a loss of power would leave it most.
     #[cfg(test)]
     pub fn most_durable_pieces(&self, node: usize) -> u64 {

@@ -106,6 +106,8 @@ pub enum Event {
         batch: Batch,
         bad: Result<Vec<u32>, Error>,
     },
+    /// An [`Operation::Remove`] has failed. `Removed` still follows.
+    Unremoved(BlobId),
     Removed(BlobId),
     /// For the worker, as it is.
     Answer(BlobEvent),

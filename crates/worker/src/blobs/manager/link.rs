@@ -77,7 +77,7 @@ impl Manager {
         let unread = self.replicator.unread_on(mirror);
         let strays = self.replicator.handle_report(mirror, report, self.now);
         if self.replicator.unread_on(mirror) < unread {
-            self.emit(BlobEvent::Copying);
+            self.emit(BlobEvent::Reread(self.replicator.reread_by()));
         }
         for holding in &report.holdings {
             self.note_copies(holding.blob);

@@ -209,6 +209,7 @@ impl Manager {
             }
             Event::Stored { id, batch, bad, .. } => self.handle_stored(id, batch, bad),
             Event::Answer(event) => self.emit(event),
+            Event::Unremoved(id) => self.upkeep.remove_later(id, now),
             Event::Removed(id) => {
                 let calls = self.removing.remove(&id).unwrap_or_default();
                 calls.into_iter().for_each(|call| self.handle_call(call));
@@ -299,6 +300,7 @@ impl Manager {
             Call::Recount(number) => {
                 self.recounting = Some(number);
                 self.replicator.recount(self.now);
+                self.emit(BlobEvent::Reread(self.replicator.reread_by()));
             }
             Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),

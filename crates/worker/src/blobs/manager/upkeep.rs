@@ -3,9 +3,14 @@
 use super::{Manager, Operation, Output, Purpose};
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{BlobId, timers::REVIEW_EVERY};
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REMOVAL_PAUSE: Duration = Duration::from_secs(60);
 /// Each mirror is asked about one blob now and then, which shows whether it has restarted.
 const FIRST_PING_GAP: Duration = Duration::from_secs(15);
 const LONGEST_PING_GAP: Duration = Duration::from_secs(120);
@@ -21,6 +26,8 @@ const PIECE_COLLECTED_WITHIN: Duration = Duration::from_millis(13);
 pub struct Upkeep {
     /// The keyed results that get a spare copy unless they are collected, and since when each waits.
     pub uncollected: BTreeMap<BlobId, Duration>,
+    /// Blobs whose files could not be deleted, each with when to try again.
+    unremoved: VecDeque<(Duration, BlobId)>,
     retry_at: Option<Duration>,
     review_at: Duration,
     audit_at: Duration,
@@ -34,6 +41,7 @@ impl Upkeep {
     pub fn new(now: Duration) -> Self {
         Self {
             uncollected: BTreeMap::new(),
+            unremoved: VecDeque::new(),
             retry_at: None,
             review_at: now,
             audit_at: now + AUDIT_EVERY,
@@ -52,6 +60,10 @@ impl Upkeep {
         self.retry_at.get_or_insert(now + RETRY_PAUSE);
     }
 
+    pub fn remove_later(&mut self, id: BlobId, now: Duration) {
+        self.unremoved.push_back((now + REMOVAL_PAUSE, id));
+    }
+
     pub fn list_soon(&mut self) {
         self.list_at = self.listed_at.map_or(Duration::ZERO, |at| at + LEAST_LIST_GAP);
     }
@@ -67,13 +79,19 @@ impl Manager {
         let Upkeep { retry_at, review_at, list_at, .. } = self.upkeep;
         let timers =
             [retry_at, self.needs_link().then_some(review_at), self.swept.then_some(list_at)];
-        timers.into_iter().flatten().min().unwrap_or(self.now + LIST_EVERY)
+        let remove_at = self.upkeep.unremoved.front().map(|&(at, _)| at);
+        timers.into_iter().flatten().chain(remove_at).min().unwrap_or(self.now + LIST_EVERY)
     }
 
     pub(super) fn keep_up(&mut self) {
         let now = self.now;
         if self.upkeep.retry_at.take_if(|at| now >= *at).is_some() {
             self.ids().into_iter().for_each(|id| self.retry(id));
+        }
+        while let Some((_, id)) = self.upkeep.unremoved.pop_front_if(|(at, _)| now >= *at) {
+            if self.shelf.get(id).is_none() && !self.entries.contains_key(&id) {
+                self.remove(id);
+            }
         }
         // A worker that has no other use for the link does not open it at each start.
         let is_first = self.was_up && self.upkeep.listed_at.is_none();

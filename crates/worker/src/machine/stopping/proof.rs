@@ -1,7 +1,7 @@
 //! Fresh proof that the mirrors have every result, so that the worker's folder can go.
 //!
 //! What they said before the order to stop counts for nothing, since a disk may have been lost
-//! meanwhile. They read each blob again. Then they commit one more entry, which shows that a
+//! meanwhile. They read all their copies again. Then they commit one more entry, which shows that a
 //! quorum has the journal, and that no other copy of the worker has taken over.
 
 use sealrun_protocol::Address;
@@ -12,6 +12,8 @@ pub struct StopProof {
     round: u64,
     /// Whose word it rests on.
     members: Vec<Address>,
+    /// Those whose small results count, since they have read them.
+    pub reread_by: Vec<Address>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,7 +57,8 @@ pub enum Unproved {
 impl StopProof {
     /// It takes nothing from an earlier proof.
     pub fn after(earlier: Option<Self>) -> Self {
-        Self { stage: Stage::Storing, round: earlier.map_or(0, |it| it.round), members: Vec::new() }
+        let round = earlier.map_or(0, |it| it.round);
+        Self { stage: Stage::Storing, round, members: Vec::new(), reread_by: Vec::new() }
     }
 
     pub fn handle_recounted(&mut self, round: u64) {

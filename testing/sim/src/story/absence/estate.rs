@@ -113,7 +113,19 @@ impl Absence {
             require(copies >= 2, Promise::Custody, what)?;
         }
         // Reads take time, in which a false all-clear could come true.
-        if self.dice().percent(40) { self.read_estate() } else { Ok(()) }
+        let logs = Vec::from_iter(self.nodes().into_iter().map(|node| world.logs_on(node)));
+        if self.dice().percent(40) {
+            self.read_estate()?;
+        }
+        // A holder that is behind a deletion serves nothing, so this looks at the disks themselves.
+        for job in &self.estate.results {
+            let Some(end) = self.story.world.access.result_ends.get(job) else { continue };
+            let has_it = |(_, bytes): &(_, Vec<u8>)| bytes.windows(end.len()).any(|it| it == end);
+            let copies = logs.iter().filter(|files| files.iter().any(has_it)).count();
+            let what = format!("all is clear with the small result of {job:?} on {copies} disks");
+            require(copies >= 2, Promise::Custody, what)?;
+        }
+        Ok(())
     }
 
     pub(super) fn read_estate(&mut self) -> Told {

@@ -393,6 +393,21 @@ fn a_worker_that_stops_just_as_it_compacts_leaves_its_results_served() -> Result
     Ok(())
 }
 
+#[test]
+fn a_deletion_that_the_disk_refuses_is_tried_again() -> Result<(), Violation> {
+    let (mut story, owed) = Story::with_a_large_result(0)?;
+    let world = &mut story.world;
+    world.disk(WORKER).expect("it runs").fail_next_removal();
+    world.checker.note_release(owed.job, true);
+    world.query(0, sealrun_protocol::message::ClientMessage::Delete(owed.job));
+    for (seconds, is_kept) in [(20, true), (100, false)] {
+        world.run_for(Duration::from_secs(seconds))?;
+        let stored = world.copies[0].as_ref().expect("it runs").site.copy().durable(owed.blob.id);
+        assert_eq!(!stored.try_held().expect("it reads").is_empty(), is_kept);
+    }
+    Ok(())
+}
+
 impl Story {
     fn mirrors_of_all_nodes(&self) -> Vec<sealrun_protocol::Address> {
         self.world.nodes.iter().map(|node| node.address).collect()

@@ -54,6 +54,21 @@ fn a_stop_counts_only_copies_that_have_been_read() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_stop_counts_only_small_results_that_have_been_read() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [_, rotten, holder]) = Story::with_a_witness(seed)?;
+        story.world.run_for(20 * SECOND)?;
+        story.world.spoil_record(rotten);
+        assert!(story.world.nodes[rotten].fails_scrub());
+        assert_eq!(story.stop_verdict()?, Ok(()));
+        let all = story.world.nodes[holder].usage()[0];
+        let sound = story.world.nodes.iter().filter(|it| !it.fails_scrub());
+        assert!(sound.filter(|it| it.usage()[0] > all / 10 * 9).count() >= 2);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_stop_gives_the_witness_the_small_results_of_a_silent_holder() -> Result<(), Violation> {
     for seed in 0..3 {
         let (mut story, [witness, silent, holder]) = Story::with_a_witness(seed)?;

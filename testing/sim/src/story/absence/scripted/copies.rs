@@ -60,3 +60,21 @@ fn a_former_member_is_retired_only_once_it_has_seen_the_copies_itself() -> Told 
     it.world().access.loses_surveys = false;
     it.wait(|it| has_log(it).then(|| "the former member is never retired".into()))
 }
+
+#[test]
+fn a_drain_counts_only_copies_that_have_been_read() -> Told {
+    let (mut it, [leaver, a, b]) = Absence::settled(0, 4)?;
+    it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+    it.estate.results = it.run_reagents(OWNER)?;
+    it.run_for(A_WHILE)?;
+    let world = it.world();
+    world.switch_off(WORKER);
+    let blob = world.checker.owed_blobs(world.now)[0].blob.id;
+    [a, b].into_iter().for_each(|node| world.spoil_piece(node, blob, 0));
+    // So that no fetch of a spare copy reads the others.
+    let newcomer = (0..4).find(|it| ![leaver, a, b].contains(it)).expect("there are four");
+    world.refuse_blobs(newcomer, true);
+    it.drain(leaver);
+    it.retire_once_drained(leaver)?;
+    it.check_estate()
+}
