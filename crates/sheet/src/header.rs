@@ -7,6 +7,8 @@ use super::{Columns, Problem, columns::is_alike, is_comment};
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A header is looked for this far down a sheet or section.
 const MAX_TITLE_ROWS: usize = 1000;
+/// An empty cell takes one byte in the text, and some fifty in memory.
+const MAX_LINE_BYTES: usize = 2 << 20;
 /// Illumina's list of samples. Their other data sections repeat it for one program each.
 const MAIN_SECTIONS: [&str; 2] = ["Data", "BCLConvert_Data"];
 /// Illumina's sections that hold names and values, and no table. So does each program's `…_Settings`.
@@ -46,6 +48,10 @@ pub struct Wanted<'a> {
 
 impl Table {
     pub fn find(text: &str, wanted: &Wanted) -> Result<Self, Problem> {
+        if let Some(row) = text.lines().position(|line| line.len() > MAX_LINE_BYTES) {
+            let why = format!("it is over {} MiB long", MAX_LINE_BYTES >> 20);
+            return Err(Problem::in_row(row + 1, why));
+        }
         let tables = SEPARATORS.map(|separator| tables(text, separator, wanted));
         // A wrong separator leaves a header in one piece, and the first wins a tie.
         let width = |tables: &Vec<Table>| tables.iter().map(|it| wanted.fit(&it.header)).max();
@@ -98,8 +104,11 @@ impl Table {
     pub fn other_sections(&self, text: &str) -> impl Iterator<Item = (usize, String)> {
         records(text, self.separator).filter_map(|record| {
             let name = record.section().filter(|_| record.number != self.start)?;
-            let is_known =
-                holds_settings(name) || self.is_repeated() && is_of_kind(name, &["Data"]);
+            // People add samples at a sheet's end, so settings that follow the table may hide one.
+            let is_known = match self.is_repeated() {
+                true => holds_settings(name) || is_of_kind(name, &["Data"]),
+                false => holds_settings(name) && record.number < self.header.number,
+            };
             (!is_known).then(|| (record.number, format!("[{name}]")))
         })
     }

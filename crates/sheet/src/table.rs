@@ -55,8 +55,8 @@ pub fn read(
                    they are another section, remove the '#', and if they are all jobs, the brackets";
         Err(Problem::in_row(row, why))
     });
-    let header = table.header.misquoted.map(|index| {
-        Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), MISQUOTED))
+    let header = flaw_in_header(table).map(|(index, why)| {
+        Err(Problem::in_cell(table.header.number, &(index + 1).to_string(), why))
     });
     let above = outsider.into_iter().chain(titles(text, table, wanted)).chain(header);
     let row = move |record: Record| match record.first() {
@@ -71,10 +71,32 @@ pub fn read(
             let why = "another sheet seems to begin in this row, at [Header]; run each sheet alone";
             Err(Problem::in_row(record.number, why))
         }
+        _ if record.number == table.header.number + 1 && is_underline(&record) => {
+            let why = "it looks like a line under the header; if it is, put a '#' before it";
+            Err(Problem::in_row(record.number, why))
+        }
         _ => entry(&headings, table.separator.into(), record),
     };
     let sections = table.other_sections(text).map(|(row, name)| Ok(Entry::Section(row, name)));
     above.chain(rows.map(row)).chain(commented).chain(end).chain(sections)
+}
+
+fn flaw_in_header(table: &Table) -> Option<(usize, &'static str)> {
+    // An open quote takes in the rows up to the next one. If that is in another column, the header's
+    // width gives it away. A heading that is merely wrapped has fewer separators than those rows.
+    let holds_rows = |(column, cell): (usize, &String)| {
+        cell.split_once('\n').is_some_and(|(_, below)| {
+            below.matches(char::from(table.separator)).count() >= column.max(1)
+        })
+    };
+    let open = table.header.cells.iter().enumerate().position(holds_rows);
+    open.map(|at| (at, LINE_BREAK)).or(table.header.misquoted.map(|at| (at, MISQUOTED)))
+}
+
+/// As Markdown and SQL shells draw under a header.
+fn is_underline(record: &Record) -> bool {
+    let line = record.cells.concat();
+    line.len() > 1 && line.chars().all(|c| "-=:+".contains(c))
 }
 
 /// Whether a cell starts with a word in brackets. A formula such as `[Na+]` or `[3H]` is none.
