@@ -1,20 +1,13 @@
-# A cloned node that keeps the original's `--advertise` is never found out: both run with one mirror's key, and the all-clear is given
+# A cloned node that keeps the original's `--advertise` is never found out
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/hosting/a-clone-with-the-same-url-never-stops.py` shows it.
+**Found by** a model that tested hosting.
 
-**What a host does.** Boots a clone of a node's machine. It has the same folder and the same `relay.env`, and so the same `--advertise`.
-That URL still leads to the original alone.
+**How it showed.** Both ran with one mirror's key. Each took the other's place at the remaining nodes some 600 times in 30 s, so either store could confirm a commit.
 
-**What they see.** Neither stops, and no message names a twin. Each takes the other's place at the remaining nodes, which lose their links
-some 600 times in 30 s. Jobs still ran in a trial. `relay status` on another node gives the all-clear in 3 to 17 of 20 asks.
+**Cause.** A third node took every dial from a new run for a restart.
 
-**How often.** 3 of 3. The control, whose clone has a URL of its own, passes 2 of 2.
+**Fix.** It refuses such a dial while the run that the URL leads to is up. If that run is still heard 10 s later, the third node says so with a MAC under the cluster's secret, and the clone stays down. A plain refusal would have let anybody who answers at a peer's URL stop a node for good.
 
-**Cause.** A node learns of a twin only from that twin's own gossip (`Cluster::handle_nodes` fills `elders`, in crates/relay/src/router/cluster/mod.rs).
-Two nodes of one name never link, since `Peers::ensure` skips the node's own URL. A third node takes each dial for a restart of the same node
-(`Cluster::stale_links`), closes the other's links, and routes the mirror's calls to whichever came last. So either store can confirm a commit
-or a left job in that mirror's name, and neither doubts itself.
+**Cost.** A node that restarts without closing its links is let in once the old run counts as down, which takes about 1 s. Peers of the last release still let the clone in.
 
-**The same mistake elsewhere.** A lab's own mirror does find such a clone, by calling its own address (`Twins`). A node's mirror has `twins: None`.
-
-**Lead.** A node that sees one URL go back to an earlier `Member::node` should refuse the one with the later `started_ms`, with a reason on which that one calls `note_twin`.
+**Test.** `testing/regressions/hosting/a-clone-with-the-same-url-never-stops.py`. The router's `a_run_under_a_live_nodes_url_is_kept_out` has the decision.

@@ -1,20 +1,13 @@
-# Every used invitation and ticket of a fleet takes one of the institute's `--workers` places for good, so workers and people are refused far below the quota
+# A fleet's invitations use up its institute's `--workers`
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/hosting/a-fleets-people-use-up-the-quota-of-workers.py` shows it.
+**Found by** a model that tested hosting.
 
-**What a host does.** Gives an institute `--workers 5`, which the guide describes as "how many of its workers each mirror will ever take". The
-lab founds a fleet with one worker, and two people join it.
+**How it showed.** With `--workers 5`, one worker and two invited people took every place, and the second worker could not enrol.
 
-**What they see.** `sealrun_institute_workers` is 5. `worker init --fleet` for the second worker fails after 30 s with "most of the relay's
-mirrors did not answer, have no room, or have rebooted…", which does not name the quota. In another trial, three workers and two
-invited people took 9 places, and at the quota a person's `join` failed in the same way. By that count, a fleet of 500 workers and 5,000 people needs 6,001.
+**Cause.** A register's key was admitted as a worker's. The fleet has one, and so has each invitation and ticket that is used.
 
-**How often.** 3 of 3. The control, with nobody invited, passes 2 of 2.
+**Fix.** Registers have a count of their own, with the limit that redirects have. Their bytes are still charged. The mirror names its registers when it opens and at each audit, which frees the places that they took before, with no change of format.
 
-**Cause.** `admits` (crates/mirror/src/machine/dispatch.rs) lets a new register in by `gate.admits(key, 0)`, and `Quotas::admit`
-(crates/relay/src/quota.rs) gives that key a worker's place. The fleet's own key has a register, and so has each invitation and ticket that is used.
-`Mirror::tenants` leaves registers out, so `relay reclaim` cannot give those places back.
+**Cost.** One token can take twice as many of a mirror's entries.
 
-**The same mistake elsewhere.** It was mended for a lab's redirects, which have a count of their own (`admit_redirect`).
-
-**Lead.** Count registers as redirects are counted.
+**Test.** `testing/regressions/hosting/a-fleets-people-use-up-the-quota-of-workers.py`.

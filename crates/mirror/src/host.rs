@@ -93,6 +93,7 @@ struct Exchange {
     stats: Stats,
     occupancy: Occupancy,
     usage: Vec<(Address, u64)>,
+    register_keys: Vec<Address>,
     /// With the tick at which it was taken.
     census: (census::Report, Duration),
     /// The ticks since which a count is wanted.
@@ -296,6 +297,11 @@ impl Handle {
         usage.into_iter().collect()
     }
 
+    /// The keys in [`Self::usage`] that are no workers.
+    pub fn register_keys(&self) -> Vec<Address> {
+        self.shared.exchange().register_keys.clone()
+    }
+
     /// Treats these workers, and no others, as having reached their quota.
     pub fn set_over_quota(&self, workers: HashSet<Address>) {
         self.blobs.set_over_quota(workers.clone());
@@ -324,6 +330,7 @@ impl Shared {
             mirror.set_institutes(institutes);
         }
         (exchange.stats, exchange.usage) = (mirror.stats(), mirror.usage().collect());
+        exchange.register_keys = mirror.register_keys().collect();
         if let Some(workers) = exchange.over_quota.take() {
             mirror.set_over_quota(workers);
         }

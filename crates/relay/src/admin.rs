@@ -398,13 +398,13 @@ fn change(
     edit: impl FnOnce(&mut Policy, u64) -> Result<(), Error>,
 ) -> Result<(), Error> {
     store.change_policy(|policy| edit(policy, Now::system().wall_ms))?;
-    // An earlier report fits rules that are out of date and unchanged. A node that runs writes another.
-    store.save_rule_copies(&RuleCopies { digest: Default::default(), ..store.rule_copies() })?;
     confirm(store)
 }
 
 /// Waits until most nodes have saved the folder's rules, unless its node is alone and not running.
 fn confirm(store: &Store) -> Result<(), Error> {
+    // An earlier report fits rules that are out of date and unchanged. A node that runs writes another.
+    store.save_rule_copies(&RuleCopies { digest: Default::default(), ..store.rule_copies() })?;
     let give_up_at = Instant::now() + CONFIRMATION_WAIT;
     let is_running = matches!(store.lock(), Err(Error::Locked(_)));
     loop {

@@ -22,8 +22,9 @@ pub enum Error {
     #[error("another relay node is running in {}", .0.display())]
     Locked(PathBuf),
     #[error(
-        "the node at {0} was running with this node's mirror's key, so one folder is a copy of the \
-         other. Empty the copy's `mirror` folder. If this one is the original, delete {path}",
+        "the node at {0} was running with this node's mirror's key or URL, so one folder is a copy of \
+         the other. Empty the copy's `mirror` folder, and give it a URL of its own. If this one is \
+         the original, delete {path}",
         path = .1.display()
     )]
     Twin(String, PathBuf),

@@ -56,10 +56,13 @@ pub enum Progress {
     Challenged,
     Joined(Member),
     Refused(String),
+    /// A node of the cluster says that this one's URL leads to another, which runs.
+    Twin,
 }
 
 const JOIN: &str = "sealrun/1/join";
 const JOINED: &str = "sealrun/1/joined";
+const TWIN: &str = "sealrun/1/twin";
 
 impl ClusterKey {
     pub fn new(secret: &[u8]) -> Self {
@@ -108,6 +111,12 @@ impl Greeter {
     pub fn challenge(&self) -> Message {
         let Self { nonce, draining, status, .. } = *self;
         Frame::Challenge { nonce, draining, version: VERSION, status }.into()
+    }
+
+    /// Turns a peer's answer into [`Refusal::Twin`]. That keeps the peer down, so it needs proof.
+    pub fn answer_to_twin(&self, answer: Message) -> Option<Message> {
+        let Message::Peer(PeerFrame::Joined(greeting)) = answer else { return None };
+        Some(PeerFrame::Joined(self.key.as_ref()?.sign(TWIN, *greeting)).into())
     }
 
     pub fn handle_message(&self, message: Message) -> Verdict {
@@ -193,6 +202,8 @@ impl Joiner {
                     Progress::Refused(Refusal::NodeVersion(older).to_string())
                 } else if self.key.verify(JOINED, &answer) {
                     Progress::Joined(answer.member)
+                } else if self.key.verify(TWIN, &answer) {
+                    Progress::Twin
                 } else {
                     Progress::Refused(Refusal::ClusterSecret.to_string())
                 }

@@ -17,6 +17,8 @@ pub type Accounts = BTreeMap<Address, String>;
 #[derive(Default)]
 pub struct Quotas {
     accounts: Accounts,
+    /// The keys of registers. They are charged like workers, but have places of their own.
+    registers: HashSet<Address>,
     /// Changes whenever `accounts` does.
     version: u64,
     institutes: BTreeMap<String, Use>,
@@ -27,6 +29,7 @@ pub struct Quotas {
 #[derive(Clone, Copy, Default)]
 pub struct Use {
     pub workers: u64,
+    registers: u64,
     /// As of the last audit, plus what has been admitted since.
     pub bytes: u64,
     /// Its `--storage`, as of the last audit or admission.
@@ -63,6 +66,25 @@ impl Quotas {
         has_room
     }
 
+    /// Whether a fleet, or a key that names its successor, may have a register.
+    pub fn admit_register(&mut self, key: Address, router: &Router) -> bool {
+        self.note_register(key);
+        let is_admitted = self.admit(key, 0, router);
+        if !is_admitted {
+            self.release(key);
+        }
+        is_admitted
+    }
+
+    pub fn note_register(&mut self, key: Address) {
+        if self.registers.insert(key)
+            && let Some(name) = self.accounts.get(&key)
+        {
+            let used = self.institutes.get_mut(name).expect("it has this key");
+            (used.workers, used.registers) = (used.workers - 1, used.registers + 1);
+        }
+    }
+
     /// What is left of the quota of the worker's institute.
     pub fn room(&self, worker: Address) -> u64 {
         let used = self.accounts.get(&worker).map(|name| self.institutes[name]);
@@ -73,8 +95,12 @@ impl Quotas {
     pub fn note_login(&mut self, worker: Address, router: &Router) {
         let is_news = |name: &&str| self.accounts.get(&worker).is_none_or(|old| old != name);
         let Some(name) = router.institute_of(worker).filter(is_news) else { return };
-        let taken = self.institutes.get(name).map_or(0, |used| used.workers);
-        let Some(places) = router.policy().institute(name).map(|it| it.places()) else { return };
+        let Some(institute) = router.policy().institute(name) else { return };
+        let used = self.institutes.get(name).copied().unwrap_or_default();
+        let (taken, places) = match self.registers.contains(&worker) {
+            true => (used.registers, institute.places().max(DEFAULT_PLACES)),
+            false => (used.workers, institute.places()),
+        };
         if taken < places {
             self.assign(worker, name.into());
             if taken + 1 == places {
@@ -117,9 +143,10 @@ impl Quotas {
     /// Frees the place of a worker whose data the host has reclaimed.
     pub fn release(&mut self, worker: Address) {
         if let Some(name) = self.accounts.remove(&worker) {
-            self.institutes.get_mut(&name).expect("it had this worker").workers -= 1;
+            *self.places_taken(worker, name) -= 1;
             self.version += 1;
         }
+        self.registers.remove(&worker);
     }
 
     /// Frees the places of all other workers. For a mirror that has just opened, perhaps empty.
@@ -139,11 +166,17 @@ impl Quotas {
     }
 
     fn assign(&mut self, worker: Address, name: String) {
-        self.institutes.entry(name.clone()).or_default().workers += 1;
+        *self.places_taken(worker, name.clone()) += 1;
         if let Some(old) = self.accounts.insert(worker, name) {
-            self.institutes.get_mut(&old).expect("it had this worker").workers -= 1;
+            *self.places_taken(worker, old) -= 1;
         }
         self.version += 1;
+    }
+
+    /// The institute's count of the kind of place that this key takes.
+    fn places_taken(&mut self, key: Address, name: String) -> &mut u64 {
+        let used = self.institutes.entry(name).or_default();
+        if self.registers.contains(&key) { &mut used.registers } else { &mut used.workers }
     }
 }
 

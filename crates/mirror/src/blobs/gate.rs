@@ -10,6 +10,7 @@ pub struct Gate {
     admits: Arc<dyn Fn(Address, u64) -> bool + Send + Sync>,
     room: Arc<dyn Fn(Address) -> u64 + Send + Sync>,
     redirects: Arc<dyn Fn(Address) -> bool + Send + Sync>,
+    registers: Arc<dyn Fn(Address) -> bool + Send + Sync>,
     release: Arc<dyn Fn(Address) + Send + Sync>,
     charge: Arc<Charge>,
 }
@@ -22,6 +23,7 @@ impl Gate {
             admits: Arc::new(admits),
             room: Arc::new(|_| u64::MAX),
             redirects: Arc::new(|_| true),
+            registers: Arc::new(|_| true),
             release: Arc::new(drop),
             charge: Arc::new(|_, _| {}),
         }
@@ -35,6 +37,11 @@ impl Gate {
     /// `admits` is asked before the first redirect of a worker that has no place, and needs none.
     pub fn with_redirects(self, admits: impl Fn(Address) -> bool + Send + Sync + 'static) -> Self {
         Self { redirects: Arc::new(admits), ..self }
+    }
+
+    /// `admits` is asked before a party makes a new register, which takes no worker's place.
+    pub fn with_registers(self, admits: impl Fn(Address) -> bool + Send + Sync + 'static) -> Self {
+        Self { registers: Arc::new(admits), ..self }
     }
 
     /// `release` is told of each worker whose data the host has reclaimed.
@@ -57,6 +64,10 @@ impl Gate {
 
     pub fn admits_redirect(&self, worker: Address) -> bool {
         (self.redirects)(worker)
+    }
+
+    pub fn admits_register(&self, key: Address) -> bool {
+        (self.registers)(key)
     }
 
     pub fn room(&self, worker: Address) -> u64 {

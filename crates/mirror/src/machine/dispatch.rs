@@ -157,6 +157,11 @@ impl<D: Disk> Mirror<D> {
         self.store.spill()
     }
 
+    pub fn register_keys(&self) -> impl Iterator<Item = Address> {
+        let logs = self.store.index.workers.iter();
+        logs.filter(|(_, log)| registers::is_register(log)).map(|(&key, _)| key)
+    }
+
     pub(super) fn advance_registers(&mut self, now: Now) -> Result<(), Error> {
         self.commands.extend(self.registers.advance(&mut self.store, now)?);
         while self.held_bytes <= 2 * MAX_PENDING_BYTES
@@ -179,6 +184,6 @@ impl<D: Disk> Mirror<D> {
 fn admits<D: Disk>(space: &Space, gate: &Gate) -> impl FnOnce(&Store<D>, Address, u64) -> bool {
     |store, key, bytes| {
         Some(bytes) <= space.room_for(store, &key)
-            && (store.worker(&key).is_some_and(Worker::has_place) || gate.admits(key, 0))
+            && (store.worker(&key).is_some_and(Worker::has_place) || gate.admits_register(key))
     }
 }

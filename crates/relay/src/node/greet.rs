@@ -14,7 +14,12 @@ use crate::{
 };
 use sealrun_link::{RelayUrl, dial::Purpose, frame::Frame, socket::Socket};
 use sealrun_protocol::{Rng, route::Lane, timers::LOGIN_TIMEOUT};
-use std::{future::poll_fn, io, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use tokio::{sync::SemaphorePermit, time::timeout};
 
 const MAX_LOGIN_BYTES: usize = 4 << 10;
@@ -96,10 +101,17 @@ async fn admit<'a>(
                 let party = Party { remote: !is_local, ..party };
                 (party.attempt, shared.hub.with(|router, now| router.attach_party(party, now)))
             }
-            Verdict::Peer { attempt, member, lane, answer } => (
-                attempt,
-                shared.hub.with(|router, now| router.attach_peer(member, lane, answer, now)),
-            ),
+            Verdict::Peer { attempt, member, lane, answer } => {
+                let attached = shared
+                    .hub
+                    .with(|router, now| router.attach_peer(member, lane, answer.clone(), now));
+                if attached == Err(Refusal::Twin)
+                    && let Some(proof) = greeter.answer_to_twin(answer)
+                {
+                    send(socket, proof).await?;
+                }
+                (attempt, attached)
+            }
         };
         match attached {
             Ok(id) => return Ok(Ok((id, place))),
@@ -131,10 +143,14 @@ async fn introduce(shared: &Shared, url: &str, lane: Lane) -> io::Result<(Socket
     let dialled = sealrun_link::dial::dial(&url, &shared.dialling, 0, Purpose::Peer).await;
     let (socket, _) = dialled.map_err(io::Error::other)?;
     let joiner = Joiner::new(shared.me.clone(), key, lane, &mut Rng::system());
-    timeout(JOIN_TIMEOUT, shake_hands(socket, joiner)).await?
+    timeout(JOIN_TIMEOUT, shake_hands(shared, socket, joiner)).await?
 }
 
-async fn shake_hands(mut socket: Socket, mut joiner: Joiner) -> io::Result<(Socket, Member)> {
+async fn shake_hands(
+    shared: &Shared,
+    mut socket: Socket,
+    mut joiner: Joiner,
+) -> io::Result<(Socket, Member)> {
     loop {
         let progress = match timeout(JOIN_REPEAT, poll_fn(|cx| socket.poll_message(cx))).await {
             Ok(message) => message?.map(|message| joiner.handle_message(message)),
@@ -144,6 +160,10 @@ async fn shake_hands(mut socket: Socket, mut joiner: Joiner) -> io::Result<(Sock
             None | Some(Progress::Challenged) => send(&mut socket, joiner.message()).await?,
             Some(Progress::Waiting) => {}
             Some(Progress::Joined(member)) => return Ok((socket, member)),
+            Some(Progress::Twin) => {
+                shared.is_twin.store(true, Ordering::Relaxed);
+                return Err(io::Error::other(Refusal::Twin));
+            }
             Some(Progress::Refused(reason)) => return Err(io::Error::other(reason)),
         }
     }

@@ -166,7 +166,7 @@ impl Persister {
     fn save_usage(&self, is_due: bool) -> Result<(), Error> {
         let Shared { hub, usage, .. } = &*self.shared;
         if is_due || usage.is_wanted() {
-            usage.save(&self.store, || hub.with(|router, _| router.usage()))?;
+            usage.save(&self.store, |saved| hub.with(|router, _| router.merge_usage(saved)))?;
         }
         Ok(())
     }
@@ -177,6 +177,9 @@ impl Persister {
             return Ok(());
         };
         let (Shared { hub, quotas, .. }, usage) = (&*self.shared, mirror.usage());
+        for key in mirror.register_keys() {
+            lock(quotas).note_register(key);
+        }
         // In parts, so that routing never waits long for the lock.
         for part in usage.chunks(256) {
             let mut quotas = lock(quotas);

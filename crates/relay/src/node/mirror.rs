@@ -1,7 +1,7 @@
 //! The mirror that every node runs, attached to the router with no socket in between.
 
 use super::{Shared, hub::Attached, lock, pump::pump};
-use crate::Error;
+use crate::{Error, quota::Quotas};
 use sealrun_link::{Lane, Link};
 use sealrun_mirror::{Config, Host, blobs::Gate};
 use sealrun_storage::on_thread;
@@ -34,6 +34,9 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
     let mut host = on_thread(|| Host::open(config)).await?;
     let known = host.handle().usage().into_iter().map(|(worker, _)| worker);
     lock(&shared.quotas).keep_only(known);
+    for key in host.handle().register_keys() {
+        lock(&shared.quotas).note_register(key);
+    }
     host.set_gate(gate(Arc::downgrade(shared)));
     let keys = host.identity().public().clone();
     tracing::info!(address = %keys.address(), "the mirror is open");
@@ -61,12 +64,15 @@ async fn serve(shared: &Arc<Shared>, config: Config) -> Result<(), sealrun_mirro
 fn gate(shared: Weak<Shared>) -> Gate {
     let same = shared.clone();
     let room = move |worker| same.upgrade().map_or(0, |shared| lock(&shared.quotas).room(worker));
-    let same = shared.clone();
-    let admits_redirect = move |worker| {
-        let Some(shared) = same.upgrade() else { return false };
-        let mut quotas = lock(&shared.quotas);
-        shared.hub.with(|router, _| quotas.admit_redirect(worker, router))
-    };
+    let [admits_redirect, admits_register] =
+        [Quotas::admit_redirect, Quotas::admit_register].map(|admit| {
+            let same = shared.clone();
+            move |key| {
+                let Some(shared) = same.upgrade() else { return false };
+                let mut quotas = lock(&shared.quotas);
+                shared.hub.with(|router, _| admit(&mut quotas, key, router))
+            }
+        });
     let same = shared.clone();
     let release =
         move |worker| same.upgrade().iter().for_each(|it| lock(&it.quotas).release(worker));
@@ -83,4 +89,5 @@ fn gate(shared: Weak<Shared>) -> Gate {
     .with_release(release)
     .with_charge(charge)
     .with_redirects(admits_redirect)
+    .with_registers(admits_register)
 }

@@ -35,7 +35,10 @@ use sealrun_protocol::{Now, Rng};
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 use tokio::{
@@ -76,6 +79,8 @@ struct Shared {
     quotas: Mutex<Quotas>,
     usage: SavedUsage,
     save_failures: Counter,
+    /// A third node has found another running under this one's URL.
+    is_twin: AtomicBool,
 }
 
 impl Node {
@@ -124,6 +129,7 @@ impl Node {
             quotas: Quotas::new(store.accounts()).into(),
             usage: SavedUsage::new(usage),
             save_failures: Counter::default(),
+            is_twin: false.into(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(mirror::host(shared.clone(), store.mirror_dir()));
@@ -205,6 +211,12 @@ impl Shared {
         }
     }
 
+    /// The URL of a running node of which this one is a copy.
+    fn twin(&self) -> Option<String> {
+        let namesake = self.is_twin.load(Ordering::Relaxed).then(|| self.me.url.clone());
+        namesake.or_else(|| self.hub.with(|router, _| router.twin().map(String::from)))
+    }
+
     /// Other nodes are let in without a secret only where anybody is let in anyway.
     fn cluster_key(&self) -> Option<ClusterKey> {
         let needs_none = || self.local && self.hub.with(|router, _| router.is_open());
@@ -253,7 +265,7 @@ async fn tick_and_dial(
     let mut links = JoinSet::new();
     loop {
         tokio::select! {
-            _ = ticks.tick() => match shared.hub.with(|router, _| router.twin().map(String::from)) {
+            _ = ticks.tick() => match shared.twin() {
                 Some(url) => return store.note_twin(&url),
                 None => tick(&shared),
             },

@@ -34,14 +34,19 @@ impl SavedUsage {
         !lock(&self.scrapes).is_empty()
     }
 
-    pub fn save(&self, store: &Store, current: impl FnOnce() -> Usage) -> Result<(), Error> {
+    /// `merge` is given the file's figures, since the host may have restored it.
+    pub fn save(&self, store: &Store, merge: impl FnOnce(Usage) -> Usage) -> Result<(), Error> {
         // Dropping these lets the scrapes go on, whether or not the save has worked.
         let _scrapes = std::mem::take(&mut *lock(&self.scrapes));
-        let usage = current();
-        if usage != *lock(&self.usage) {
+        let saved = match store.usage() {
+            Err(Error::Damaged(..)) => Usage::new(),
+            read => read?,
+        };
+        let usage = merge(saved.clone());
+        if usage != saved {
             store.save_usage(&usage)?;
-            *lock(&self.usage) = usage;
         }
+        *lock(&self.usage) = usage;
         Ok(())
     }
 }

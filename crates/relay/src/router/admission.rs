@@ -68,6 +68,8 @@ pub enum Refusal {
     ClusterSecret,
     #[error("another node has the same URL: give each node its own with --advertise")]
     SameUrl,
+    #[error("its URL leads to another node, which has gone on running")]
+    Twin,
     #[error("the cluster is full, or the node's URL is not valid")]
     NotJoinable,
     #[error("the node is full: its host must add nodes, or raise its limit on open files")]
@@ -131,7 +133,7 @@ struct Meter {
 
 impl Refusal {
     /// With their names in the metrics.
-    pub const ALL: [(Self, &str); 13] = [
+    pub const ALL: [(Self, &str); 14] = [
         (Self::BadSignature, "bad_signature"),
         (Self::OtherName, "other_name"),
         (Self::TokenMissing, "token_missing"),
@@ -141,6 +143,7 @@ impl Refusal {
         (Self::Blocked, "blocked"),
         (Self::ClusterSecret, "cluster_secret"),
         (Self::SameUrl, "same_seat"),
+        (Self::Twin, "twin"),
         (Self::NotJoinable, "no_seat"),
         (Self::Full, "full"),
         (Self::Version(Older::Dialler), "older_program"),
@@ -284,10 +287,13 @@ impl Admission {
         self.meters.iter().map(|meter| (meter.institute.clone(), meter.traffic)).collect()
     }
 
+    /// No counter falls, and a backup that is restored twice counts once.
     pub fn restore_usage(&mut self, usage: Usage) {
         for (institute, traffic) in usage {
             let meter = self.meter(&institute);
-            self.meters[meter].traffic = traffic;
+            let counted = &mut self.meters[meter].traffic;
+            counted.sent_bytes = counted.sent_bytes.max(traffic.sent_bytes);
+            counted.received_bytes = counted.received_bytes.max(traffic.received_bytes);
         }
     }
 

@@ -158,6 +158,7 @@ impl Router {
         answer: Message,
         now: Now,
     ) -> Result<ConnectionId, Refusal> {
+        self.cluster.refuse_rival(&member, &self.connections, now)?;
         self.meet(&member, now)?;
         if let Some(old) = self.cluster.inbound(&member.url, lane) {
             self.handle_closed(old, now);

@@ -195,6 +195,11 @@ impl Router {
         counts
     }
 
+    pub fn merge_usage(&mut self, saved: Usage) -> Usage {
+        self.admission.restore_usage(saved);
+        self.usage()
+    }
+
     pub fn usage(&self) -> Usage {
         self.admission.usage()
     }

@@ -344,3 +344,23 @@ fn a_full_directory_keeps_the_keys_that_are_asked_for() {
     assert_eq!(net.router(0).take_unsaved_keys(), [(1, keys(0))]);
     assert_eq!(net.gauges(0).keys, DIRECTORY_SLOTS);
 }
+
+#[test]
+fn a_run_under_a_live_nodes_url_is_kept_out() {
+    let mut net = Net::new(3);
+    let mut clone = net.router(1).member().clone();
+    clone.node += 1;
+    let dial_in = |net: &mut Net| {
+        let (now, answer) = (net.now, Frame::Ping { id: 0 }.into());
+        net.router(0).attach_peer(clone.clone(), Lane::Control, answer, now).err()
+    };
+    assert_eq!(dial_in(&mut net), Some(Refusal::SameUrl));
+    net.run(12 * SECOND);
+    assert_eq!(dial_in(&mut net), Some(Refusal::Twin));
+    assert!(peers(&net, 0).iter().all(|(_, is_up)| *is_up));
+
+    // The same dial after a power cut is a restart.
+    net.nodes[1].frozen = true;
+    net.run(2 * SECOND);
+    assert_eq!(dial_in(&mut net), None);
+}

@@ -39,6 +39,8 @@ use stragglers::Throughput;
 const MAX_FORGOTTEN: usize = 128;
 /// A node that has been silent for this long is listed as down.
 const DOWN_AFTER: Duration = Duration::from_secs(1);
+/// A run that is still heard this long after another took its URL was not merely delayed.
+const OVERLAP: Duration = Duration::from_secs(10);
 /// How long readiness waits for nodes that may be down.
 const SETTLE: Duration = Duration::from_secs(3);
 /// Every worker is sent the list when a disk's use has changed by one part in so many.
@@ -244,6 +246,24 @@ impl Cluster {
         self.control_links().into_iter().for_each(|id| connections.gossip(id, news.clone()));
     }
 
+    /// While a URL leads to one run, no other may dial in under it and answer for its mirror.
+    pub fn refuse_rival(
+        &mut self,
+        member: &Member,
+        connections: &Connections,
+        now: Now,
+    ) -> Result<(), Refusal> {
+        let is_up = self.peers.get(&member.url).is_some_and(|it| self.is_up(it, connections, now));
+        let peer = self.peers.get_mut(&member.url);
+        let Some(peer) = peer.filter(|it| is_up && it.node != Some(member.node)) else {
+            return Ok(());
+        };
+        let since = *peer.rivals.entry(member.node).or_insert(now.tick);
+        let has_outlasted =
+            peer.last_heard(connections).iter().all(|at| *at > Some(since + OVERLAP));
+        Err(if has_outlasted { Refusal::Twin } else { Refusal::SameUrl })
+    }
+
     /// Returns the links of that node's last run, if this is a new one. Close them, and then call
     /// [`Self::note_run`].
     pub fn stale_links(&mut self, member: &Member) -> Result<Vec<ConnectionId>, Refusal> {
@@ -255,8 +275,10 @@ impl Cluster {
     }
 
     pub fn note_run(&mut self, member: &Member) {
-        if let Some(peer) = self.peers.get_mut(&member.url) {
-            peer.node = Some(member.node);
+        if let Some(peer) = self.peers.get_mut(&member.url)
+            && peer.node.replace(member.node) != Some(member.node)
+        {
+            peer.rivals.clear();
         }
     }
 

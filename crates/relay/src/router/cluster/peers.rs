@@ -56,6 +56,8 @@ pub struct Peers {
 pub struct Peer {
     pub(super) info: Option<NodeInfo>,
     pub(super) node: Option<u64>,
+    /// Other runs that have dialled in under its URL while this one was up, and since when.
+    pub(super) rivals: BTreeMap<u64, Duration>,
     /// How many nodes it last said that it reaches.
     pub(super) reaches: u32,
     pub(super) report: Report,

@@ -95,7 +95,7 @@ impl World {
             },
             Greeting::Dialled(mut joiner, dial, deadline) => match joiner.handle_message(message) {
                 Progress::Joined(member) => self.join(node, wire, &dial, member),
-                Progress::Refused(_) => {
+                Progress::Refused(_) | Progress::Twin => {
                     self.close(who, wire);
                     self.fail_dial(node, &dial);
                 }
