@@ -20,10 +20,12 @@ A cancel is never refused, so it spends a lookalike too. Its outcome then has th
 unless every spent lookalike has also ended without starting.
 
 ## What it does not cover
-- More than 8 zeros in all, or zeros of several numbers that are not all among the last three.
+- More than 24 zeros before a number within other text, more than 8 around several numbers, or zeros of several that are not
+  all among the last three.
 - `40000`, after an earlier release spent `40.000`.
 
 ## Cost
-More lookups and claim names for each reagent's key: 8 with one whole number, 44 with two, 164 with three, and 1,024 at most.
+More lookups and claim names for each reagent's key: 24 with one whole number, 76 with two, 212 with three, up to 256 if it
+is only a number, and 1,024 at most.
 A round of claims takes at most 64 keys, and fewer if their names would not fit. Tubes `1.1`
 and `1.10` need a letter in one key.

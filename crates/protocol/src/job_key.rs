@@ -21,9 +21,12 @@ const MARKS: [char; 4] = ['.', ',', ' ', '\''];
 const RESPELT_NUMBERS: usize = 3;
 /// A lookalike has at most this many zeros around the numbers in which it differs, all together.
 const PADDING: usize = 8;
+/// Or this many, if it differs in one number. A key that is only a number, and so loses all its zeros in
+/// a spreadsheet, may have as many as fit.
+const LONE_PADDING: usize = 24;
 /// Of those, at most this many follow one fraction.
 const FRACTION_PADDING: usize = 3;
-/// Each is looked up. Only a key with several fractions, or a hundred numbers, has more.
+/// Each is looked up. Only a key with several fractions, or forty numbers, has more.
 const MAX_LOOKALIKES: usize = 1024;
 
 /// Letter case is folded only for `require_key` tasks.
@@ -156,12 +159,15 @@ fn paddings(key: &str, mark: char) -> Vec<(String, usize)> {
         let (whole, fraction) = typed.split_once(mark).unwrap_or((typed, ""));
         let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
         let bare = format!("{whole:0>1}{mark}{fraction}");
+        let room = if typed == key { MAX_NAME_BYTES.saturating_sub(whole.len()) } else { 0 };
+        let most = room.max(LONE_PADDING);
         for after in 0..=if fraction.is_empty() { 0 } else { FRACTION_PADDING } {
-            for before in 0..=PADDING - after {
+            for before in 0..=most - after {
                 let number = "0".repeat(before) + bare.trim_end_matches(mark) + &"0".repeat(after);
+                let so_far = if before + after <= PADDING { so_far } else { 1 };
                 for index in (0..so_far).filter(|_| number != typed) {
                     let (other, zeros) = (&all[index].0, all[index].1 + before + after);
-                    if zeros <= PADDING {
+                    if zeros <= PADDING || index == 0 {
                         all.push(([&other[..at.start], &number, &other[at.end..]].concat(), zeros));
                     }
                 }
@@ -488,6 +494,8 @@ mod tests {
             assert!(alike(a)(&b.to_lowercase()) && alike(a)(a), "{a} and {b}");
             assert!(lookalikes(a).iter().all(|other| stem(other) == stem(a)), "{a}");
         }
+        assert!(is_like("417", &format!("{:0>MAX_NAME_BYTES$}", 417)));
+        assert!(is_like("FC417-1", &format!("FC{:0>27}-1", 417)));
         assert!(is_like("007.0", "7") && !is_like("A,1", "A,1") && is_like("A,1", "A,01"));
         assert!(lookalikes("01.10-01.10-01.10-01.10").len() < 2048);
         for (a, b) in [("1", "10"), ("1.1", "11"), ("1.01", "1.1"), ("7", "7"), ("FC", "FC0")] {

@@ -221,7 +221,12 @@ impl<D: Disk> Worker<D> {
         let is_deferred = (is_beaten || is_unrecorded)
             && request.is_understood()
             && self.defers_cancel(job, &request);
-        let is_early = matches!(decision, Decision::Settle(Verdict::Alias(first)) if !cancel && self.may_yet_be_held(first));
+        let is_early = match decision {
+            _ if cancel => false,
+            Decision::Settle(Verdict::Alias(first)) => self.may_yet_be_held(first),
+            Decision::Accept { .. } => grant.as_ref().is_some_and(|it| self.may_yet_hold_for(it)),
+            _ => false,
+        };
         let decision =
             if is_deferred || is_early { Decision::NotNow(Wait::Busy) } else { decision };
         match (decision, blob) {
@@ -264,7 +269,8 @@ impl<D: Disk> Worker<D> {
                 let keyed = grant.as_ref().zip(request.key.as_ref());
                 let key = keyed.map(|(grant, key)| KeyId::new(&grant.name, key));
                 let scope = keyed.map(|(grant, _)| self.scope_for(grant, request.task()));
-                let held = keyed.and_then(|(grant, key)| self.held_key(grant, key));
+                let held = grant.as_ref().and_then(|grant| self.held_key(grant, &request));
+                let held = held.filter(|_| !cancel || key.is_some());
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();
                 let upload = self.uploads.take(job);

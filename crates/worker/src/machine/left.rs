@@ -386,24 +386,29 @@ impl<D: Disk> Worker<D> {
     /// A key that has since been rotated or replaced cancels nothing, since a thief may have it. But
     /// its user may have been told that the cancel is left, so the job waits for their word.
     fn hold_for_former_key(&mut self, user: Address, job: JobId, wish: &Wish) -> Result {
-        let key = match wish {
+        let request = match wish {
             _ if self.state.grant_of(user).is_some() => return Ok(()),
             Wish::Announce(..) | Wish::Submit(_) => return Ok(()),
-            Wish::Cancel(signed) => understood(signed)?.and_then(|it| it.key),
+            Wish::Cancel(signed) => understood(signed)?,
             Wish::CancelId(_) => None,
         };
         let own = self.state.grants.values().filter(|it| it.address == user);
         for grant in Vec::from_iter(own.cloned()) {
             let mut target = self.original(job)?;
-            if let Some(key) = key.as_ref().filter(|_| self.scheduler.get(&target).is_none()) {
-                match self.spent(&grant, key, None, None)? {
+            if let Some(request) =
+                request.as_ref().filter(|_| self.scheduler.get(&target).is_none())
+            {
+                let spent = request.key.as_ref().map(|key| self.spent(&grant, key, None, None));
+                match spent.transpose()?.flatten() {
                     Some(Spent::Own(used)) => target = used.job,
                     // One that has had its answer touches no later request.
-                    None if !self.state.jobs.contains_key(&job) => self.hold_key(&grant, key)?,
+                    None if !self.state.jobs.contains_key(&job) => {
+                        self.hold_key(&grant, request)?
+                    }
                     _ => {}
                 }
             }
-            self.hold_job(target, &grant.name)?;
+            self.hold_job(target, &grant)?;
         }
         Ok(())
     }

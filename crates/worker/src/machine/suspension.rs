@@ -9,7 +9,8 @@
 use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
 use crate::state::record::{Grant, Hold, Reading, Record, held_key};
 use sealrun_protocol::{
-    GrantId, Hash, JobId, fleet::Kind, limits::RETENTION_MS, message::WorkerMessage, source::Permit,
+    GrantId, Hash, JobId, codec, fleet::Kind, job::Request, limits::RETENTION_MS,
+    message::WorkerMessage, source::Permit,
 };
 use sealrun_storage::Disk;
 use std::collections::BTreeSet;
@@ -39,37 +40,63 @@ impl<D: Disk> Worker<D> {
 
     /// Spares a job that the name's present key has sent or released, since a mirror that was away may
     /// bring a cancel again.
-    pub(super) fn hold_job(&mut self, job: JobId, name: &str) -> Result {
-        let is_older = self.state.voucher(&job).is_some_and(|it| !it.live && it.name == name);
+    pub(super) fn hold_job(&mut self, job: JobId, of: &Grant) -> Result {
+        let is_older = self.state.voucher(&job).is_some_and(|it| !it.live && it.name == of.name);
+        // Without a key, its repeat is no alias but another job.
+        if is_older && let Some(request) = self.open_keyless_request(job)? {
+            self.hold_key(of, &request)?;
+        }
         if is_older { self.await_release(job, Hold::Cancel) } else { Ok(()) }
     }
 
-    /// For a former key's left cancel whose key no job has yet. The name's next key may repeat the request.
-    pub(super) fn hold_key(&mut self, of: &Grant, key: &str) -> Result {
+    /// For a former key's left cancel whose request the name's next key may repeat as a new job.
+    pub(super) fn hold_key(&mut self, of: &Grant, request: &Request) -> Result {
         let has_heir = of.replaced.is_some() || self.state.grant_named(&of.name).is_some();
-        let (key, held) = (held_key(&of.name, key), &self.state.held_keys);
+        let (key, held) = (held_key(&of.name, request), &self.state.held_keys);
         match has_heir && !held.contains(&key) && held.len() < self.config.max_keys {
             true => self.record(Record::HeldKey(key, true)),
             false => Ok(()),
         }
     }
 
-    pub(super) fn held_key(&self, grant: &Grant, key: &str) -> Option<Hash> {
+    pub(super) fn held_key(&self, grant: &Grant, request: &Request) -> Option<Hash> {
         let held = &self.state.held_keys;
-        (!held.is_empty()).then(|| held_key(&grant.name, key)).filter(|it| held.contains(it))
+        (!held.is_empty()).then(|| held_key(&grant.name, request)).filter(|it| held.contains(it))
     }
 
     /// It belongs in the entry that accepts the job.
     pub(super) fn pass_hold_to(&mut self, job: JobId, key: Hash) -> Result {
         self.await_release(job, Hold::Cancel)?;
-        self.record(Record::HeldKey(key, false))
+        // A sheet may have several equal rows without a key, so only a release ends their hold.
+        match self.open_keyless_request(job)? {
+            Some(_) => Ok(()),
+            None => self.record(Record::HeldKey(key, false)),
+        }
+    }
+
+    fn open_keyless_request(&mut self, job: JobId) -> Result<Option<Request>> {
+        if self.scheduler.get(&job).is_none() {
+            return Ok(None);
+        }
+        let signed = self.accepted(job, self.state.jobs[&job])?.request;
+        Ok(Some(codec::decode::<Request>(&signed.body)?).filter(|it| it.key.is_none()))
+    }
+
+    /// Whether a new job must wait, since a cancel by an earlier key of its user may have yet to be read.
+    pub(super) fn may_yet_hold_for(&self, grant: &Grant) -> bool {
+        let is_earlier = |it: &Grant| it.name == grant.name && it.address != grant.address;
+        self.may_have_unread_cancels() && self.state.grants.values().any(is_earlier)
+    }
+
+    fn may_have_unread_cancels(&self) -> bool {
+        self.journal.has_left_to_take() || !self.has_obeyed_left_cancels(0)
     }
 
     /// Whether a repeat must wait, since a cancel of its job may have yet to be read.
     pub(super) fn may_yet_be_held(&self, job: JobId) -> bool {
         self.scheduler.get(&job).is_some()
             && self.is_suspended(job)
-            && (self.journal.has_left_to_take() || !self.has_obeyed_left_cancels(0))
+            && self.may_have_unread_cancels()
     }
 
     /// What a held job waits for.
@@ -158,6 +185,12 @@ impl<D: Disk> Worker<D> {
             return Ok(Some("this user may no longer run its task, so it stays suspended"));
         }
         self.record(Record::Released(job, by))?;
+        if self.state.held.contains_key(&job)
+            && let Some(request) = self.open_keyless_request(job)?
+            && let Some(work) = self.held_key(&self.state.grants[&by], &request)
+        {
+            self.record(Record::HeldKey(work, false))?;
+        }
         self.end_hold(job).map(|()| None)
     }
 

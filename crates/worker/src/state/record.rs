@@ -90,7 +90,7 @@ pub enum Record {
     /// Why a job waits for `release`, or `None` once it has had that.
     #[n(80)]
     Held(#[n(0)] JobId, #[n(1)] Option<Hold>),
-    /// Whether the next job of a name and key is to be held. It has their [`held_key`].
+    /// Whether the next job of a name and key, or work, is to be held. It has their [`held_key`].
     #[n(81)]
     HeldKey(#[n(0)] Hash, #[n(1)] bool),
     /// Why a job that could not be ended at once was cancelled.
@@ -444,7 +444,10 @@ impl Grant {
     }
 }
 
-/// The same for every spelling of the key.
-pub fn held_key(name: &str, key: &str) -> Hash {
-    Hash::of(&codec::encode(&(name, Family::of(key))))
+/// What a request shares with its user's repeats: its key in any spelling, or with none its work.
+pub fn held_key(name: &str, request: &Request) -> Hash {
+    match &request.key {
+        Some(key) => Hash::of(&codec::encode(&(name, Family::of(key)))),
+        None => Hash::of(&codec::encode(&(name, request.content()))),
+    }
 }

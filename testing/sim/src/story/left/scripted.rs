@@ -198,16 +198,16 @@ fn a_worker_with_a_full_disk_keeps_the_mirror_that_has_a_left_cancel() -> Told {
     story.ensure_unstarted(job)
 }
 
-#[test]
-fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
+/// The guest's job is queued, and its cancel left, when the guest gets a new identity. Returns that job.
+fn replace_after_a_left_cancel(key: Option<&str>) -> Told<(Story, Draft, JobId)> {
     let (mut story, _) = begin(1, 3)?;
     story.world.switch_on(WORKER);
     story.calm()?;
     story.allow_the_guest(&["quick"])?;
     story.guests_card()?;
     story.world.command(0, Command::Pause { task: None });
-    let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
-    let job = story.world.submit(GUEST, vec![draft])[0];
+    let draft = Draft { key: key.map(Into::into), ..story.draft("quick") };
+    let job = story.world.submit(GUEST, vec![draft.clone()])[0];
     story.go_on_until(|story| story.entry_at(GUEST, job).is_some_and(|it| it.receipt.is_some()))?;
     story.world.switch_off(WORKER);
     story.world.run_for(Duration::from_secs(60))?;
@@ -225,6 +225,27 @@ fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
     story.world.stop(WORKER, Stop::PowerLoss);
     story.world.switch_on(Who::Client(GUEST));
     story.move_in(GUEST, Some(next))?;
+    Ok((story, draft, job))
+}
+
+#[test]
+fn a_replaced_keys_left_cancel_holds_every_repeat_without_a_key_until_one_is_released() -> Told {
+    let (mut story, draft, _) = replace_after_a_left_cancel(None)?;
+    let grant = story.guests_card()?.grant.expect("it has the name");
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    let draft = Draft { again: true, ..draft };
+    let rows = story.world.submit(GUEST, vec![draft.clone(); 2]);
+    rows.iter().try_for_each(|&row| story.ensure_unstarted(row))?;
+    story.ask(GUEST, &ClientMessage::Release(rows[0], grant, Some(Vec::new())))?;
+    let later = story.world.submit(GUEST, vec![draft])[0];
+    story
+        .go_on_until(|story| [rows[0], later].iter().all(|it| story.world.checker.has_run(*it)))?;
+    story.ensure_unstarted(rows[1])
+}
+
+#[test]
+fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
+    let (mut story, _, job) = replace_after_a_left_cancel(Some("FC1"))?;
     let grant = story.guests_card()?.grant.expect("it has the name");
     story.world.command(0, Command::Resume { pause: None, task: None });
     story.ask(GUEST, &ClientMessage::Release(job, grant, None))?;
