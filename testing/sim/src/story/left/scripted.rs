@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::world::Weather;
+use sealrun_client::core::{Fact, Record};
 use sealrun_protocol::Identity;
 use sealrun_worker::Command;
 use std::sync::Arc;
@@ -252,6 +253,20 @@ fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
     story.ensure_unstarted(job)?;
     story.ask(GUEST, &ClientMessage::Release(job, grant, Some(Vec::new())))?;
     story.go_on_until(|story| story.world.checker.has_run(job))
+}
+
+/// A home that has only found the job, as by its ID, cannot repeat the request in its cancel.
+#[test]
+fn a_left_cancel_by_id_stops_a_left_job_that_is_read_after_it() -> Told {
+    let (mut story, _) = begin(1, 3)?;
+    let job = story.leave_one(0)?;
+    story.world.switch_off(Who::Client(0));
+    let found = Record::Job(job, Fact::Found(story.world.worker.address(), None));
+    story.world.transact(1, |it| it.commit(vec![found]));
+    story.leave_a_cancel(1, job)?;
+    story.world.switch_on(WORKER);
+    story.wait_for(Story::left_on_mirrors)?;
+    story.ensure_unstarted(job)
 }
 
 /// Its deadline is too far ahead, so it waits while both of its mirrors are drained.
