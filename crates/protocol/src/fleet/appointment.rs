@@ -1,6 +1,6 @@
 //! Which worker hosts a fleet's coordinator. Only an administrator's edit says so.
 
-use super::{Edit, EditError, Fact, FactId, Kind, Roster};
+use super::{Edit, EditError, Fact, FactId, Kind, Party, Roster};
 use crate::{Address, coordinator::Round};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -74,7 +74,7 @@ impl Roster {
     }
 
     /// The worker that hosts the coordinator, even if it has been removed.
-    pub fn coordinator(&self) -> Option<&super::Party> {
+    pub fn coordinator(&self) -> Option<&Party> {
         self.party(self.appointment()?.1.host)
     }
 
@@ -126,10 +126,24 @@ impl Roster {
     pub fn earlier_holders(&self) -> impl Iterator<Item = (FactId, String)> {
         self.facts().filter_map(|(id, fact)| match fact {
             Fact::Coordinator(it) if it.admits_host.is_some() => {
-                Some((id, format!("{}/ticket", self.party(it.host)?.name)))
+                Some((id, ticket_name(self.party(it.host)?)))
             }
             _ => None,
         })
+    }
+
+    /// The name under which a census waits for this worker's entry. To give up a withdrawn ticket must
+    /// not give up the machine that joined with the next one.
+    pub fn awaited_name(&self, worker: &Party) -> String {
+        let is_next = |it: &Party| it.name == worker.name && !is_withdrawn(it);
+        match is_withdrawn(worker) && self.parties(Kind::Worker).any(|it| is_next(it.1)) {
+            true => ticket_name(worker),
+            false => worker.name.clone(),
+        }
+    }
+
+    pub(super) fn withdrawn_tickets(&self) -> impl Iterator<Item = FactId> {
+        self.parties(Kind::Worker).filter(|it| is_withdrawn(it.1)).map(|it| it.0)
     }
 
     pub(super) fn awaits(&self, party: FactId) -> bool {
@@ -168,6 +182,9 @@ impl Edit {
         let [mut entries, people] = [Kind::Worker, Kind::Person]
             .map(|kind| Vec::from_iter(self.named(kind, name).map(|it| it.0)));
         entries.extend(self.roster.earlier_holders().filter(|it| it.1 == name).map(|it| it.0));
+        let is_meant =
+            |id: &FactId| self.roster.party(*id).is_some_and(|it| ticket_name(it) == name);
+        entries.extend(self.roster.withdrawn_tickets().filter(is_meant));
         if entries.is_empty() && people.is_empty() {
             return Err(EditError::Unknown("worker or administrator", name.into()));
         }
@@ -250,4 +267,12 @@ impl Edit {
             self.own_entries().into_iter().for_each(|own| _ = self.insert(Fact::Awaited(own)));
         }
     }
+}
+
+fn is_withdrawn(worker: &Party) -> bool {
+    !worker.is_live() && worker.address().is_none()
+}
+
+fn ticket_name(worker: &Party) -> String {
+    format!("{}/ticket", worker.name)
 }

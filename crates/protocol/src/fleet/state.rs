@@ -220,10 +220,12 @@ impl State {
         if is_census && !is_first {
             self.forked_at.get_or_insert(self.roster.version());
         }
-        let awaited = match is_census {
+        let mut awaited = match is_census {
             true => self.leads_in(&self.roster, author),
             false => self.leads_in(&leads, None),
         };
+        // Before there was a log, only the relay said that a withdrawn ticket had not been used.
+        awaited.extend(if is_first { &self.roster } else { &leads }.withdrawn_tickets());
         if bars_tickets || is_census && self.host != host {
             let tickets = self.roster.unused_tickets().filter(|(_, it)| it.kind == Kind::Worker);
             let old = tickets

@@ -20,6 +20,8 @@ pub struct View {
     pub doubtful: BTreeSet<FactId>,
     /// See [`Roster::earlier_holders`].
     pub earlier_holders: BTreeMap<FactId, String>,
+    /// See [`Roster::awaited_name`].
+    pub awaited_names: BTreeMap<FactId, String>,
     /// The names of the administrators whose word a census waits for.
     pub awaited_admins: Vec<String>,
     pub admin_names: Vec<String>,
@@ -55,6 +57,10 @@ impl View {
             last_host: if let Origin::Move(id) = appointment.origin { host_of(id) } else { None },
             doubtful: roster.awaited().collect(),
             earlier_holders: roster.earlier_holders().collect(),
+            awaited_names: roster
+                .parties(Kind::Worker)
+                .map(|(id, it)| (id, roster.awaited_name(it)))
+                .collect(),
             awaited_admins: roster.awaited_admins(),
             admin_names: roster.admin_names(),
             restrictions: roster.restrictions(),
