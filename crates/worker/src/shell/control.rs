@@ -88,6 +88,7 @@ pub(super) fn listen(
     let _ = fs::remove_file(socket_path(&folder));
     let listener = UnixListener::bind(socket_path(&folder)).context("cannot make admin.sock")?;
     let (token, unconfirmed) = (token(identity), Arc::new(Saved::open(dir)));
+    unconfirmed.make_spares();
     // Now, so that they come before any other command and any start.
     let repeated = Vec::from_iter(unconfirmed.list()?.into_iter().map(|(path, command)| {
         let answer = send(command, &events);

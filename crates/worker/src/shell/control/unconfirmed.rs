@@ -7,15 +7,21 @@ use sealrun_storage::{create_private_dir, replace_file};
 use serde_json::json;
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
-pub struct Saved(PathBuf);
+/// So many commands can be saved on a full disk, each in a file that was written beforehand.
+const SPARES: usize = 8;
+const SPARE_BYTES: usize = 1024;
+
+/// The lock keeps two commands from one spare file.
+pub struct Saved(PathBuf, Mutex<()>);
 
 impl Saved {
     pub fn open(dir: &Path) -> Self {
-        Self(dir.join("unconfirmed"))
+        Self(dir.join("unconfirmed"), Mutex::default())
     }
 
     pub fn list(&self) -> Result<Vec<(PathBuf, Command)>> {
@@ -34,6 +40,19 @@ impl Saved {
             .filter(|path| path.extension() == Some("json".as_ref()))
             .map(read)
             .collect()
+    }
+
+    /// Takes room for later commands, as far as there is any.
+    pub fn make_spares(&self) {
+        let is_whole =
+            |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() == SPARE_BYTES as u64);
+        let write = |path: PathBuf| replace_file(&path, &[b' '; SPARE_BYTES]);
+        let _turn = self.1.lock();
+        let made = create_private_dir(&self.0)
+            .and_then(|()| self.spares().filter(|it| !is_whole(it)).try_for_each(write));
+        if let Err(error) = made {
+            tracing::warn!(%error, "cannot reserve room in {}", self.0.display());
+        }
     }
 
     pub fn has(&self, command: &Command) -> bool {
@@ -55,12 +74,31 @@ impl Saved {
         let (command, path) =
             (Command::Once(id, command.into()), self.0.join(format!("{id:016x}.json")));
         let write = || {
-            create_private_dir(&self.0)?;
-            replace_file(&path, &serde_json::to_vec(&command)?)
+            let bytes = serde_json::to_vec(&command)?;
+            self.make_spares();
+            replace_file(&path, &bytes)
+                .or_else(|error| self.use_spare(&path, bytes).ok_or(error)?)
         };
         let written =
             write().inspect_err(|error| tracing::warn!(%error, "cannot write {}", path.display()));
         (command, written.is_ok().then_some(path))
+    }
+
+    /// `None` if none is left. Overwriting takes no new block, unless the file system copies on write.
+    fn use_spare(&self, path: &Path, mut bytes: Vec<u8>) -> Option<io::Result<()>> {
+        let _turn = self.1.lock();
+        bytes.resize(bytes.len().max(SPARE_BYTES), b' ');
+        self.spares().find(|spare| spare.exists()).map(|spare| {
+            let mut file = File::options().write(true).open(&spare)?;
+            file.write_all(&bytes)?;
+            file.sync_data()?;
+            fs::rename(spare, path)?;
+            File::open(&self.0)?.sync_all()
+        })
+    }
+
+    fn spares(&self) -> impl Iterator<Item = PathBuf> {
+        (0..SPARES).map(|number| self.0.join(format!("{number}.spare")))
     }
 }
 
