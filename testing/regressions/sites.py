@@ -50,6 +50,20 @@ def two_instruments(rig):
         rig.cli("run", worker, "reagent", f"tag=warm-{worker}", "--key", f"warm-{worker}")
 
 
+def add_local_user(rig, name):
+    """Gives a grant of `seq`'s own, which outlasts its time in the fleet."""
+    rig.folders["seq"] = rig.dir / "seq"
+    rig.addresses["seq"] = rig.cli("worker", "address", "--dir", rig.dir / "seq").stdout.strip()
+    rig.add_colleague(name, "seq")
+    rig.cli("run", "seq", "spend", f"tag={name}", user=name)
+
+
+def leave_the_fleet(rig, *flags):
+    config = rig.dir / "seq/worker.toml"
+    config.write_text(re.sub(r"(?m)^fleet = .*", "", config.read_text()))
+    rig.cli("worker", "reload", "--dir", rig.dir / "seq", *flags)
+
+
 def two_administrators(rig):
     fleet_with_a_hub(rig), invite(rig, "bob")
     rig.cli("fleet", "admin", "bob", "--wait", "20s")

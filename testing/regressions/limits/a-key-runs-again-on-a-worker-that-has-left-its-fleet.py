@@ -1,0 +1,16 @@
+"""FC1 runs on `seq2`. The owner of `seq` takes it out of the fleet, and Carl sends it FC1. With CONTROL=1 it stays in."""
+
+from sites import *
+
+
+def case_the_fleets_key_stays_spent():
+    with Rig() as rig:
+        two_instruments(rig), add_local_user(rig, "carl")
+        rig.cli("run", "seq2", *FC1, user="ada")
+        if not os.environ.get("CONTROL"):
+            leave_the_fleet(rig)
+        rig.job("run", "seq", *FC1, user="carl")
+        started_once(rig)
+
+
+main(globals())
