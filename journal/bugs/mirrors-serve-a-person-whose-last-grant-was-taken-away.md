@@ -1,15 +1,12 @@
-# After `fleet disallow` or `fleet group --remove` has taken a person's last grant, the mirrors of a worker that is off go on serving them
+# The mirrors of a worker that was off served a person whose last grant had been taken away
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/known/mirrors-serve-a-person-whose-last-grant-was-taken-away.py` shows it.
-
-**What a user does.** Bob's only access is through the group `students`. While the worker is off, the administrator takes him out of it, or disallows the group.
-
-**What they see.** The command exits with 0, and names the worker as yet to confirm. 35 s later Bob still downloads an uncollected result of his own from the mirrors.
-With the worker on he cannot, nor after `fleet revoke` with it off (once). The specification has mirrors act only on revocations, so this may be meant,
-but the administrator's guide does not say that the commands differ.
-
-**How often.** 3 of 3 for both commands. With the worker on (the control), 2 of 2 hold.
-
-**The cause.** A bulletin's clear part lists only revoked addresses (docs/spec/fleet.md, "Bulletins"). For everybody else, a mirror goes by the worker's last policy.
-
-**A lead for the fix.** List a person there once they have no grant left. Or have both commands say that reading goes on until the worker has run, and advise `fleet revoke`.
+- **Found by.** A model that tested the real programs.
+- **How it showed.** After `fleet disallow` or `fleet group --remove`, Bob still downloaded a result. With the worker on, he could not.
+- **Cause.** A bulletin told the mirrors only of revoked addresses.
+- **Fix.** It also lists the workers of each person who has no grant on all. A policy marks the readers who have only the fleet's grants, and
+  a mirror refuses those whom a later bulletin leaves out.
+- **Rejected.** Listing them as revoked would also shut out one with a local grant, and could not end access to one worker alone. Listing
+  the grants that ended would shut out one who moved to another group.
+- **Test.** `known/mirrors-serve-a-person-whose-last-grant-was-taken-away.py`.
+- **Cost.** 9 bytes for each reader in a policy, and up to 20 KiB of a bulletin. The relay sees those lists, as it sees each policy's readers.
+  Unlike a revocation, a mirror goes by its own bulletins, so one that was down obeys once it has caught up.

@@ -339,6 +339,13 @@ impl Readers {
         Aliases::in_policy(reader, audiences.and_then(|it| it.last()).map(|it| **it))
     }
 
+    /// Whether the reader has no grant but their fleet's.
+    pub fn is_fleets_own(&self, reader: Address) -> bool {
+        self.0
+            .get(&prefix(&reader.0))
+            .is_some_and(|it| it.contains(&prefix(&Aliases::FLEETS_OWN.0)))
+    }
+
     /// `None` for an identity that may read nothing.
     pub fn clearance(&self, reader: Address) -> Option<Clearance> {
         let audiences = self.0.get(&prefix(&reader.0))?.clone();

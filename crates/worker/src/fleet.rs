@@ -289,8 +289,17 @@ impl Saved {
 
     /// The names whose grants follow this fleet's roster.
     pub fn followers(&self, fleet: Address) -> impl Iterator<Item = &str> {
+        self.following(fleet).map(|it| &*it.name)
+    }
+
+    /// Those of them that have no grant of the worker's own besides.
+    pub fn dependants(&self, fleet: Address) -> impl Iterator<Item = &str> {
+        self.following(fleet).filter(|it| it.earlier.is_none()).map(|it| &*it.name)
+    }
+
+    fn following(&self, fleet: Address) -> impl Iterator<Item = &Account> {
         let own = self.open_accounts().filter(move |((of, _), _)| *of == fleet);
-        own.filter(|(_, it)| it.is_local != Some(true)).map(|(_, it)| &*it.name)
+        own.map(|(_, it)| it).filter(|it| it.is_local != Some(true))
     }
 
     fn is_open(&self, fleet: Address, name: &str) -> bool {

@@ -274,9 +274,7 @@ impl<D: Disk> Mirror<D> {
     ) -> Result<Option<Clearance>, Error> {
         let Some(rules) = rules else { return Ok(None) };
         let rules = self.rules_for(worker, rules, reader)?;
-        if let Some(ends) = &rules.ends
-            && registers::has_lapsed(&mut self.store, ends, reader, now.wall_ms)?
-        {
+        if registers::has_lapsed(&mut self.store, (worker, &rules), reader, now.wall_ms)? {
             return Ok(None);
         }
         Ok(rules.readers.clearance(reader))

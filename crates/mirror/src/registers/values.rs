@@ -11,7 +11,7 @@ use sealrun_protocol::{
     Address, Hash, codec,
     fleet::{Bulletin, MAX_BULLETIN_BYTES, MAX_COPIES, Value},
     mirror::Entry,
-    policy::{Ends, FleetReader},
+    policy::{FleetReader, Rules},
 };
 use sealrun_storage::Disk;
 
@@ -52,17 +52,22 @@ pub fn revocation_of<D: Disk>(
     Ok(held.iter().filter_map(|(_, bulletin)| bulletin.revocation_of(reader.aliases)).max())
 }
 
-/// Whether the fleet has let a reader's grant run out.
+/// Whether the fleet has taken away a reader's last grant on the worker, or let it run out.
 pub fn has_lapsed<D: Disk>(
     store: &mut Store<D>,
-    ends: &Ends,
+    (worker, rules): (Address, &Rules),
     reader: Address,
     time_ms: u64,
 ) -> Result<bool, Error> {
-    let Some(end) = ends.of(reader).filter(|end| end.time_ms <= time_ms) else { return Ok(false) };
+    let Some(ends) = &rules.ends else { return Ok(false) };
     let held = bulletins(store, ends.fleet)?;
-    let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version());
-    Ok(!newest.is_some_and(|(_, it)| it.renews(ends.version, end.tags, time_ms)))
+    let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version()).map(|it| &it.1);
+    let is_excluded = rules.readers.is_fleets_own(reader)
+        && newest
+            .is_some_and(|it| it.excludes(ends.version, rules.readers.aliases(reader), worker));
+    let is_renewed = |tags| newest.is_some_and(|it| it.renews(ends.version, tags, time_ms));
+    Ok(is_excluded
+        || ends.of(reader).is_some_and(|it| it.time_ms <= time_ms && !is_renewed(it.tags)))
 }
 
 /// With their slots.

@@ -50,6 +50,11 @@ impl<'a> Access<'a> {
         (!tasks.is_empty()).then(|| tasks.into_iter().collect())
     }
 
+    /// The workers on which a person has a grant. `None` for all.
+    pub(super) fn workers_of(&self, person: &str) -> Option<BTreeSet<&'a str>> {
+        self.held_by(person).map(|grant| grant.worker.as_deref()).collect()
+    }
+
     /// Those of the grant, and of this identity's being its person or in its group.
     pub fn tags_of(&self, holder: Address, grant: &Grant) -> [GrantTag; 2] {
         [self.grant_tag(grant), self.holder_tag(holder, &grant.to)]

@@ -18,6 +18,8 @@ const MAX_TAIL_BYTES: usize = 64 * 1024;
 const MAX_READERS: usize = 768;
 /// Of the revocations that the mirrors are told of, the newest.
 const MAX_REVOKED: usize = 1024;
+/// Of the people and workers in [`Contents::reach`].
+const MAX_REACH: usize = 2048;
 /// For the signature and the sealing.
 const SPARE_BYTES: usize = 512;
 
@@ -48,6 +50,10 @@ pub(super) struct Contents {
     ends: Option<BTreeMap<GrantTag, Option<u64>>>,
     #[n(7)]
     pub summary: Option<Summary>,
+    /// For each person who has no grant on all workers, those on which they have one. Each is the
+    /// start of a first address.
+    #[n(8)]
+    reach: Option<BTreeMap<u64, Vec<u64>>>,
 }
 
 #[derive(Encode, Decode)]
@@ -121,6 +127,7 @@ impl Bulletin {
             wrapped_keys: wrapped_keys.collect(),
             ciphertext: Vec::new(),
             ends: Some(Access::of(roster).ends(roster)),
+            reach: Some(reach(roster)).filter(|it| !it.is_empty()),
             summary: Some(Summary {
                 rank: state.rank,
                 host: history.state().host,
@@ -133,6 +140,9 @@ impl Bulletin {
         let free = MAX_BULLETIN_BYTES.saturating_sub(SPARE_BYTES + codec::encoded_len(&left));
         if codec::encoded_len(&contents) > free {
             contents.ends = None;
+        }
+        if codec::encoded_len(&contents) > free {
+            contents.reach = None;
         }
         let mut room = free.saturating_sub(codec::encoded_len(&contents)).min(MAX_TAIL_BYTES);
         let entries = history.log().entries();
@@ -176,6 +186,13 @@ impl Bulletin {
         ends.is_some_and(|ends| tags.iter().all(|tag| ends.get(tag).is_some_and(lasts)))
     }
 
+    /// Whether it is later than that version, and leaves the reader no grant on that worker.
+    pub fn excludes(&self, version: u64, reader: Aliases, worker: Address) -> bool {
+        let reach = self.claims().filter(|it| it.version > version).and_then(|it| it.reach);
+        let workers = reader.0.iter().rev().find_map(|alias| reach.as_ref()?.get(alias));
+        workers.is_some_and(|it| !it.contains(&start_of(worker)))
+    }
+
     /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.
     pub fn is_signed_by_admin<'a>(&self, held: impl IntoIterator<Item = &'a Self>) -> bool {
         let Some(fleet) = self.fleet() else { return false };
@@ -205,6 +222,9 @@ impl Bulletin {
 }
 
 impl Aliases {
+    /// The audience of the readers who have no grant but their fleet's. No blob names it.
+    pub const FLEETS_OWN: Address = Address([0xff; 32]);
+
     pub fn new(reader: Address, first: Address) -> Self {
         Self([reader, first].map(start_of))
     }
@@ -216,7 +236,7 @@ impl Aliases {
         Some(Address(alias.0.map(|byte| !byte)))
     }
 
-    /// Any other audience is a keyed hash, and so is in no bulletin.
+    /// Any other audience is a keyed hash or a constant, and so is in no bulletin.
     pub(crate) fn in_policy(reader: Address, last_audience: Option<[u8; 8]>) -> Self {
         let own = start_of(reader);
         Self([own, last_audience.map_or(own, |it| !u64::from_be_bytes(it))])
@@ -287,6 +307,21 @@ fn readers(
     let mut readers = Vec::from_iter(readers);
     readers.sort_by_key(|&(_, is_admin)| !is_admin);
     readers.into_iter().take(MAX_READERS)
+}
+
+/// Those with the fewest workers come first, so that most people fit.
+fn reach(roster: &Roster) -> BTreeMap<u64, Vec<u64>> {
+    let (access, workers) = (Access::of(roster), roster.parties(Kind::Worker));
+    let workers = workers.filter_map(|(_, it)| Some((&*it.name, start_of(it.address()?))));
+    let workers = BTreeMap::from_iter(workers);
+    let mut people = Vec::from_iter(roster.present(Kind::Person).filter_map(|(person, _)| {
+        let own = access.workers_of(&person.name)?.into_iter().filter_map(|it| workers.get(it));
+        Some((start_of(person.addresses()[0]), Vec::from_iter(own.copied())))
+    }));
+    people.sort_by_key(|(_, own)| own.len());
+    let mut room = MAX_REACH;
+    people.retain(|(_, own)| room.checked_sub(1 + own.len()).map(|it| room = it).is_some());
+    people.into_iter().collect()
 }
 
 fn start_of(address: Address) -> u64 {

@@ -212,6 +212,10 @@ impl<D: Disk> Worker<D> {
             }
         }
         let fleet = self.config.fleet.iter();
+        let dependants = fleet.clone().flat_map(|it| self.state.fleet.dependants(it.fleet));
+        for grant in dependants.filter_map(|name| self.state.grant_named(name)) {
+            readers.insert(grant.address, Aliases::FLEETS_OWN);
+        }
         for (name, entry) in fleet.flat_map(|it| self.state.fleet.entries(it.fleet)) {
             if let Some(grant) = self.state.grant_named(name)
                 && let Some(audience) = Aliases::audience(grant.address, entry)
