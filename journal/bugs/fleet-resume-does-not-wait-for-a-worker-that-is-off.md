@@ -1,14 +1,9 @@
-# `fleet resume` sends nothing to a worker that is off, so a pause that was ordered meanwhile cannot be taken back
+# `fleet resume` could not take back a pause of a worker that was off
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/history/fleet-resume-does-not-wait-for-a-worker-that-is-off.py` shows it.
-
-An administrator runs `fleet pause w` while `w` is switched off, which succeeds, and later `fleet resume w`. The reference says of `pause`, `resume`
-and `cancel` that "each order waits for a worker that is off". But `resume` exits with 1: "no answer from w, so nothing was sent". The worker comes
-back paused, and its left and queued jobs wait until somebody resumes it while it is on. The refusal is clear, so the harm is small.
-
-It fails 3 of 3. The control, with the worker on, passes 2 of 2.
-
-**Cause.** `Action::Resume` names a pause's ID, which `pick` (cli/src/commands/fleet/mod.rs) reads from the worker's live status. The worker draws that
-ID only when it obeys the pause (`new_pause`, worker/src/machine/pauses.rs), so a pause that is still waiting has none that could be given by hand.
-
-**Fix.** Derive an ordered pause's ID from its fact in the roster, so that `resume` can name it with the worker off. Or correct the reference.
+- **Found by.** A model that tested the real programs.
+- **How it showed.** `fleet pause` succeeded, `fleet resume` exited with 1, and the worker came back paused.
+- **Cause.** A resume names a pause's ID, which the worker drew only when it obeyed the pause.
+- **Fix.** An ordered pause has its order's ID, and a worker skips one that was taken back before it heard of it. If it replaces a pause, such as
+  that of somebody at the instrument, it still gets a random ID, since the administrator may not have seen that one.
+- **Tests.** `history/fleet-resume-does-not-wait-for-a-worker-that-is-off.py`, and the story `taking_back_an_order_unseen_ends_no_other_pause`.
+- **Cost.** A worker of the last release stays paused, as before.

@@ -35,7 +35,7 @@ pub use registers::{
     Succession, Value,
 };
 pub use replica::{Outcome, Replica};
-pub use roster::{Action, Fact, FactId, Grant, Kind, Order, Party, Roster};
+pub use roster::{Action, Fact, FactId, Grant, Kind, Order, Party, Roster, pause_id};
 pub use state::Refusal;
 pub use ticket::{Membership, Ticket};
 

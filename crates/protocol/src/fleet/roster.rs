@@ -234,6 +234,22 @@ impl Roster {
         parties.filter(|(_, party)| party.is_unused())
     }
 
+    /// The IDs of the pauses that were ordered for this worker, and that no order has taken back.
+    pub fn standing_pauses(&self, worker: Address) -> impl Iterator<Item = (String, &Order)> {
+        let is_ended = move |id: &String| {
+            self.orders_to(worker).any(|it| matches!(&it.1.action, Action::Resume(it) if it == id))
+        };
+        let pauses = self.orders_to(worker).filter(|it| matches!(it.1.action, Action::Pause(_)));
+        pauses.map(|(id, order)| (pause_id(id), order)).filter(move |it| !is_ended(&it.0))
+    }
+
+    fn orders_to(&self, worker: Address) -> impl Iterator<Item = (FactId, &Order)> {
+        self.facts().filter_map(move |(id, fact)| match fact {
+            Fact::Order(order) if order.worker == worker => Some((id, order)),
+            _ => None,
+        })
+    }
+
     /// The people's names that have no identity or invitation now. Their grants and groups stay, as
     /// the limits of the identities that may replace them.
     pub fn revoked_names(&self) -> HashSet<&str> {
@@ -460,4 +476,9 @@ impl Party {
         let limit = if self.kind == Kind::Worker { 2 } else { MAX_KEYS };
         self.keys.last().copied().filter(|_| self.keys.len() < limit)
     }
+}
+
+/// The ID of the pause that this order begins, so that it can be taken back while its worker is off.
+pub fn pause_id(order: FactId) -> String {
+    format!("{order:016x}")
 }

@@ -205,8 +205,14 @@ impl Planner<'_> {
     /// The person's account, if a local word about `name` changes it. It may be their first, as for
     /// somebody whose invitation is still unused.
     pub fn local_word(&self, id: FactId, person: &Party, name: &str) -> Option<Account> {
-        let account = self.account(id, person, false).filter(|_| person.is_live())?;
         let saved = self.saved(id);
+        if !person.is_live() {
+            // The limit is for their next identity. The owner's name may have changed hands.
+            let own = saved.filter(|it| it.name == name && name != self.reserved)?;
+            let limit = Some(self.state.grant_named(name)?.tasks.clone());
+            return Some(Account { limit, ..own.clone() }).filter(|it| it != own);
+        }
+        let account = self.account(id, person, false)?;
         let account = match account.name == name {
             true => self.state.made_local(&account),
             false => saved.map(|_| account)?,

@@ -38,6 +38,13 @@ impl<D: Disk> Worker<D> {
         })
     }
 
+    /// Whoever takes the order back may not have seen a pause that it replaces, so that gets a new ID.
+    pub(super) fn pause_by_order(&mut self, id: String, task: Option<String>) -> Result {
+        let replaces = self.state.pauses.iter().any(|it| it.task == task && !it.is_after_gap());
+        let pause = self.new_pause(task, None);
+        self.record_pause(if replaces { pause } else { Pause { id, ..pause } })
+    }
+
     /// Returns whether a pause had this ID.
     pub(super) fn resume(&mut self, id: &str) -> Result<bool> {
         self.end_where(|pause| pause.id == id)
@@ -62,8 +69,7 @@ impl<D: Disk> Worker<D> {
         let which =
             if pause.covers_every_key() { "jobs with a key" } else { "tasks with require_key" };
         tracing::warn!("{which} wait for {}", reason(&pause));
-        self.record(Record::Pauses(self.state.pauses.with(pause)))?;
-        self.scheduler.recall();
+        self.record_pause(pause)?;
         self.doubt_books()?;
         // In this order, every log has the gap or its pause.
         self.append_batch()?;
@@ -110,13 +116,17 @@ impl<D: Disk> Worker<D> {
         self.config.tasks.get(task)?.pause_on_interrupt
     }
 
-    /// New starts stop here and now, whether or not the record can be committed.
     fn begin_pause(&mut self, task: Option<String>, job: Option<JobId>) -> Result<String> {
         let pause = self.new_pause(task, job);
         let id = pause.id.clone();
+        self.record_pause(pause).map(|()| id)
+    }
+
+    /// New starts stop here and now, whether or not the record can be committed.
+    fn record_pause(&mut self, pause: Pause) -> Result {
         self.record(Record::Pauses(self.state.pauses.with(pause)))?;
         self.scheduler.recall();
-        Ok(id)
+        Ok(())
     }
 
     fn new_pause(&mut self, task: Option<String>, job: Option<JobId>) -> Pause {

@@ -1,6 +1,7 @@
 //! A worker in a fleet, behind a relay that chooses which roster it sees and when.
 
 mod local;
+mod model;
 
 use crate::bench::{Bench, DAY, HOUR, OWNER};
 use sealrun_protocol::{
@@ -515,4 +516,26 @@ fn a_job_that_ends_unstarted_after_its_worker_has_left_sends_nobody_elsewhere() 
     let unsent = bench.keyed("sequence", "FC3");
     bench.ask(OWNER, ClientMessage::Cancel(unsent.clone()));
     assert_eq!(bench.outcome(OWNER, Request::id(&unsent)).key_scope, Some(KeyScope::Worker));
+}
+
+#[test]
+fn taking_back_an_order_unseen_ends_no_other_pause() {
+    for (is_heard, has_own) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut bench, mut admin) = fleet();
+        let worker = bench.address();
+        if has_own {
+            bench.command(Command::Pause { task: None }).unwrap().unwrap();
+        }
+        let id = admin.edit(&mut bench, |edit| {
+            edit.order(worker, Action::Pause(None));
+            edit.roster().standing_pauses(worker).next().unwrap().0
+        });
+        if is_heard {
+            admin.tell(&mut bench);
+        }
+        admin.edit(&mut bench, |edit| edit.order(worker, Action::Resume(id)));
+        admin.tell(&mut bench);
+        let job = bench.start(BOB, "echo");
+        assert_eq!(bench.runs(job), usize::from(!has_own));
+    }
 }

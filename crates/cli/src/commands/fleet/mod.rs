@@ -18,7 +18,7 @@ use sealrun_protocol::fleet::{
     Action, Edit, EditError, Grant, Kind, Outcome, Party, Roster, Terms, Ticket,
 };
 use sealrun_protocol::{Address, Now};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::output::{self, Format};
 use crate::text;
@@ -164,7 +164,7 @@ impl Admin<'_> {
                 let address = self.find(&worker).await?;
                 let pause = match pause {
                     Some(id) if id.len() == PAUSE_ID_DIGITS => id,
-                    prefix => self.pick((&worker, address), ["pauses", "id"], prefix).await?,
+                    prefix => self.pick_pause((&worker, address), prefix).await?,
                 };
                 let done = format!("told {worker} to end the pause {pause}");
                 self.order((worker, address), Action::Resume(pause), patience, &done).await
@@ -173,10 +173,10 @@ impl Admin<'_> {
                 let address = self.find(&worker).await?;
                 let job = match job.parse() {
                     Ok(job) => job,
-                    Err(_) => self
-                        .pick((&worker, address), ["unfinished", "job"], Some(job))
-                        .await?
-                        .parse()?,
+                    Err(_) => {
+                        let status = self.status_of((&worker, address)).await?;
+                        pick((&worker, &status), ["unfinished", "job"], Some(job))?.parse()?
+                    }
                 };
                 let done = format!("told {worker} to cancel the job, unless its task has exited");
                 self.order((worker, address), Action::Cancel(job), patience, &done).await
@@ -201,31 +201,33 @@ impl Admin<'_> {
         Ok(found.ok_or_else(|| EditError::Unknown("worker", worker.into()))?.1)
     }
 
-    /// The one ID, in a list of the worker's status, that starts with `prefix`.
-    async fn pick(
+    /// It has no lists if the worker does not answer.
+    async fn status_of(&mut self, (name, worker): (&str, Address)) -> Result<Value> {
+        Ok(self.confirm(&[(name.into(), worker)], Patience { wait: None }).await?.0.remove(0))
+    }
+
+    /// Of a worker that is off, only the pauses that the fleet has ordered are known.
+    async fn pick_pause(
         &mut self,
         (name, worker): (&str, Address),
-        [list, field]: [&str; 2],
         prefix: Option<String>,
     ) -> Result<String> {
-        let (statuses, _) = self.confirm(&[(name.into(), worker)], Patience { wait: None }).await?;
-        let rows = statuses[0][list].as_array();
-        let rows = rows.with_context(|| format!("no answer from {name}, so nothing was sent"))?;
-        ensure!(prefix.as_deref() != Some(""), "the ID is empty");
-        // Somebody who ends their own pause may not know of a gap.
-        let (rows, gaps): (Vec<_>, Vec<_>) =
-            rows.iter().partition(|row| prefix.is_some() || row["waiting_for"].is_null());
-        if let Some(why) = gaps.first().and_then(|row| row["waiting_for"].as_str())
-            && rows.is_empty()
-        {
-            bail!("only its ID ends the pause of {name}, which waits for {}", text::line(why));
+        let (status, roster) = (self.status_of((name, worker)).await?, self.fleet.expected());
+        let mut ordered = Vec::from_iter(roster.standing_pauses(worker));
+        if status["pauses"].is_array() || ordered.is_empty() || prefix.is_some() {
+            return pick((name, &status), ["pauses", "id"], prefix);
         }
-        let ids = rows.iter().filter_map(|row| row[field].as_str());
-        match Vec::from_iter(ids.filter(|id| id.starts_with(prefix.as_deref().unwrap_or(""))))[..] {
-            [id] => Ok(id.into()),
-            [] => bail!("nothing under `{list}` in `sealrun fleet status {name}` matches"),
-            _ => bail!("several match; give an ID from `{list}` in `sealrun fleet status {name}`"),
-        }
+        ordered.sort_by_key(|(_, order)| order.given_ms);
+        let mut ids = Vec::from_iter(ordered.into_iter().map(|(id, _)| id));
+        ensure!(
+            ids.len() == 1,
+            "no answer from {name}, so nothing was sent. Give one of the pauses that were ordered, of which the last is the newest: {}",
+            ids.join(", ")
+        );
+        output::note(format_args!(
+            "{name} may have other pauses; once it is on, see `sealrun fleet status {name}`"
+        ));
+        Ok(ids.remove(0))
     }
 
     fn print_ticket(
@@ -256,6 +258,31 @@ impl Admin<'_> {
         {
             output::note(format_args!("{name} is a group with no members yet"));
         }
+    }
+}
+
+/// The one ID, in a list of the worker's status, that starts with `prefix`.
+fn pick(
+    (name, status): (&str, &Value),
+    [list, field]: [&str; 2],
+    prefix: Option<String>,
+) -> Result<String> {
+    let rows = status[list].as_array();
+    let rows = rows.with_context(|| format!("no answer from {name}, so nothing was sent"))?;
+    ensure!(prefix.as_deref() != Some(""), "the ID is empty");
+    // Somebody who ends their own pause may not know of a gap.
+    let (rows, gaps): (Vec<_>, Vec<_>) =
+        rows.iter().partition(|row| prefix.is_some() || row["waiting_for"].is_null());
+    if let Some(why) = gaps.first().and_then(|row| row["waiting_for"].as_str())
+        && rows.is_empty()
+    {
+        bail!("only its ID ends the pause of {name}, which waits for {}", text::line(why));
+    }
+    let ids = rows.iter().filter_map(|row| row[field].as_str());
+    match Vec::from_iter(ids.filter(|id| id.starts_with(prefix.as_deref().unwrap_or(""))))[..] {
+        [id] => Ok(id.into()),
+        [] => bail!("nothing under `{list}` in `sealrun fleet status {name}` matches"),
+        _ => bail!("several match; give an ID from `{list}` in `sealrun fleet status {name}`"),
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{
 use sealrun_protocol::{
     Address, Now, codec,
     coordinator::Delay,
-    fleet::{Action, Fact, Kind, Offer, Page},
+    fleet::{Action, Fact, Kind, Offer, Page, pause_id},
 };
 use sealrun_storage::Disk;
 
@@ -123,11 +123,13 @@ impl<D: Disk> Worker<D> {
         let new = replica.roster().facts().filter(is_new);
         let new: Vec<_> = new.map(|(id, fact)| (id, fact.clone())).collect();
         // Before their records, since a crash in between may repeat an order but must not lose one.
-        for (_, fact) in &new {
+        let own = self.identity.address();
+        let pauses = Vec::from_iter(replica.roster().standing_pauses(own).map(|it| it.0));
+        for (id, fact) in &new {
             if let Fact::Order(order) = fact
-                && order.worker == self.identity.address()
+                && order.worker == own
             {
-                self.obey(&order.action)?;
+                self.obey(&order.action, Some(pause_id(*id)).filter(|it| pauses.contains(it)))?;
             }
         }
         entries.into_iter().try_for_each(|record| self.record(Record::Fleet(record)))?;
@@ -149,13 +151,14 @@ impl<D: Disk> Worker<D> {
         revoked.iter().flatten().try_for_each(|name| self.note_local_word(name))
     }
 
-    fn obey(&mut self, action: &Action) -> Result {
+    /// A pause has no ID if it has been taken back already.
+    fn obey(&mut self, action: &Action, pause: Option<String>) -> Result {
         tracing::info!(?action, "ordered by the fleet's administrator");
         match action {
             Action::Pause(task) => {
                 // Somebody may be at the instrument, so a mistyped task pauses everything.
                 let task = task.clone().filter(|task| self.config.tasks.get(task).is_some());
-                self.pause(task).map(drop)
+                pause.map_or(Ok(()), |id| self.pause_by_order(id, task))
             }
             Action::Resume(pause) => self.resume(pause).map(drop),
             Action::Cancel(job) => match self.original(*job)? {
