@@ -12,4 +12,4 @@ SIGTERM, so that the job ends `interrupted`. The shim saves the logs once there 
 **Cost.** Such a shim outlives the command, which warns of it. A reboot still loses the bytes. Room that is reserved with `fallocate` would
 not cover what lies in the pipes, and does not hold on disks that copy on write.
 
-**Test.** `testing/regressions/runner/a-kill-on-a-full-disk-loses-a-jobs-logs.py`.
+**Test.** `testing/regressions/limits/a-kill-on-a-full-disk-loses-a-jobs-logs.py`.

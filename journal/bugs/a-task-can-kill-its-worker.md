@@ -10,4 +10,4 @@
 
 **Cost.** A task can no longer signal a service of its account that runs outside the job. Older kernels have no such guard.
 
-**Test.** `testing/regressions/runner/a-task-can-kill-its-worker.py`.
+**Test.** `testing/regressions/limits/a-task-can-kill-its-worker.py`.

@@ -11,4 +11,4 @@
 **Cost.** A task whose daemon writes into the result must stop it, or add `2>&1` if the file is a log. A listed daemon that has
 no file open when it is stopped is still excused, as the task asked.
 
-**Test.** `testing/regressions/runner/a-writer-with-a-daemons-name-is-cut-short.py`.
+**Test.** `testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py`.
