@@ -1,6 +1,5 @@
 //! The worker as a process: one loop that feeds the state machine and carries out its effects.
 
-mod calls;
 mod control;
 mod effects;
 mod headroom;
@@ -28,8 +27,8 @@ use crate::{
 };
 use anyhow::{Context as _, Result, bail};
 use sealrun_journal::Settings;
-use sealrun_link::{Alarm, Link, LinkEvent};
-use sealrun_protocol::{JobId, Now, Rng, SessionId, message::Stream};
+use sealrun_link::{Alarm, Link, LinkEvent, Siding};
+use sealrun_protocol::{Envelope, JobId, Now, Rng, SessionId, message::Stream};
 use sealrun_runner::{Finished, Runner, prepare_run_folder, recover_run_folder};
 use sealrun_storage::{Memo, RealDisk};
 use std::{
@@ -82,7 +81,8 @@ struct Shell {
     /// The journal has a connection of its own, so that no flood of calls delays a commit.
     mirror_link: Link,
     failover: Failover,
-    calls: calls::Calls,
+    /// Mirrors' replies come by the same link in a rush, and while the other is down.
+    calls: Siding,
     launcher: Arc<dyn Launcher>,
     outputs: outputs::Outputs,
     store: BlobStore,
@@ -236,7 +236,7 @@ pub async fn serve<L: Launcher + 'static>(
         link,
         mirror_link,
         failover: Default::default(),
-        calls: Default::default(),
+        calls: Siding::new(|head| matches!(head, Envelope::Call(..))),
         launcher,
         outputs,
         store,

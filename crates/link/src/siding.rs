@@ -1,30 +1,38 @@
-//! Clients' calls wait here, so that the rest of their link's events can pass them.
+//! Clients' messages wait here, so that the rest of their link's events can pass them.
 //!
-//! That link also carries mirrors' replies, in a rush and while the other link is down. A busy worker
-//! opens few calls in a turn, so a commit would wait for as many turns as there were calls ahead.
+//! A worker's link and a mirror's also carry what commits wait for. After an outage, seconds of
+//! clients' work would lie ahead of that.
 
-use sealrun_link::LinkEvent;
-use sealrun_protocol::{Envelope, route::Delivery};
+use sealrun_protocol::{
+    Envelope,
+    route::{Delivery, LinkEvent},
+};
 use std::{collections::VecDeque, task::Poll};
 
-/// Beyond this, calls wait in the link and then in the relay.
+/// Beyond this, they wait in the link and then in the relay.
 const MAX_BYTES: usize = 4 << 20;
 
-#[derive(Default)]
-pub struct Calls {
+pub struct Siding {
+    can_wait: fn(&Envelope) -> bool,
     waiting: VecDeque<Delivery>,
     bytes: usize,
     /// The link was not read to its end, so it will wake nobody.
     was_full: bool,
 }
 
-impl Calls {
-    /// The link's next event that is no call.
+impl Siding {
+    pub fn new(can_wait: fn(&Envelope) -> bool) -> Self {
+        Self { can_wait, waiting: VecDeque::new(), bytes: 0, was_full: false }
+    }
+
+    /// The link's next event that cannot wait.
     pub fn read_past(&mut self, mut next: impl FnMut() -> Poll<LinkEvent>) -> Option<LinkEvent> {
         loop {
             self.was_full = self.bytes >= MAX_BYTES;
             match (!self.was_full).then(&mut next)? {
-                Poll::Ready(LinkEvent::Delivery(delivery)) if is_call(&delivery) => {
+                Poll::Ready(LinkEvent::Delivery(delivery))
+                    if Envelope::decode(&delivery.head).is_ok_and(|it| (self.can_wait)(&it)) =>
+                {
                     self.bytes += size(&delivery);
                     self.waiting.push_back(delivery);
                 }
@@ -47,10 +55,6 @@ impl Calls {
     }
 }
 
-fn is_call(delivery: &Delivery) -> bool {
-    matches!(Envelope::decode(&delivery.head), Ok(Envelope::Call(..)))
-}
-
 fn size(delivery: &Delivery) -> usize {
     size_of::<Delivery>() + delivery.head.len() + delivery.data.len()
 }
@@ -71,7 +75,7 @@ fn a_reply_passes_the_calls_that_there_is_room_for_and_they_keep_their_order() {
     let mut link = VecDeque::from([call(0), call(1), reply.clone(), call(2), LinkEvent::Up]);
     let mut next = || link.pop_front().map_or(Poll::Pending, Poll::Ready);
 
-    let mut calls = Calls::default();
+    let mut calls = Siding::new(|head| matches!(head, Envelope::Call(..)));
     assert_eq!([(); 2].map(|()| calls.read_past(&mut next)), [Some(reply), None]);
     let popped = std::iter::from_fn(|| calls.pop()).map(LinkEvent::Delivery);
     assert!(popped.eq((0..3).map(call)) && calls.has_more());
