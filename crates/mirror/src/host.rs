@@ -15,9 +15,10 @@ use crate::{
     origin::Origin,
 };
 use halt::halt_after_failed_sync;
-use sealrun_link::{Lane, Link, LinkConfig};
+use sealrun_link::{Lane, Link, LinkConfig, Siding};
 use sealrun_protocol::{
-    Address, Hash, Identity, Now, Rng,
+    Address, Envelope, Hash, Identity, Now, Rng,
+    policy::Message,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_storage::{
@@ -32,7 +33,7 @@ use std::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
-    task::{Context, Poll, Wake, Waker},
+    task::{Context, Wake, Waker},
     thread::{self, Thread},
     time::Duration,
 };
@@ -50,6 +51,8 @@ const RECOUNT_PAUSE: Duration = Duration::from_millis(5);
 const RENEW_INTERVAL: Duration = Duration::from_secs(5);
 /// Calls taken between two flushes, so that a flood cannot hold back the first of them for long.
 const MAX_BATCH: usize = 64;
+/// Clients are served for this long at most before workers' calls get their turn.
+const CLIENTS_TURN: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -395,6 +398,7 @@ fn drive(
     blobs.set_checker(waker.clone());
     let mut context = Context::from_waker(&waker);
     let mut report_at = Duration::ZERO;
+    let mut clients = Siding::new(is_for_a_client);
     while !shared.stop.load(Ordering::SeqCst) {
         let now = Now::system();
         if now.tick >= report_at {
@@ -409,7 +413,7 @@ fn drive(
         let mut taken = 0;
         while taken < MAX_BATCH
             && !mirror.is_busy()
-            && let Poll::Ready(event) = link.poll_recv(&mut context)
+            && let Some(event) = clients.read_past(|| link.poll_recv(&mut context))
         {
             if let (Some(twins), LinkEvent::Delivery(delivery)) = (&mut twins, &event)
                 && let Some((reply, is_news)) = twins.handle(delivery)
@@ -422,6 +426,15 @@ fn drive(
                 mirror.handle_link(&event, now)?;
             }
             taken += 1;
+        }
+        let turn_ends = Now::system().tick + CLIENTS_TURN;
+        while !mirror.is_busy()
+            && let Some(delivery) = clients.pop()
+        {
+            mirror.handle_link(&LinkEvent::Delivery(delivery), now)?;
+            if Now::system().tick > turn_ends {
+                break;
+            }
         }
         // Reports wake this thread as often as that is due.
         if let Some(call) = twins.as_mut().and_then(|twins| twins.poll_call(now.tick)) {
@@ -440,12 +453,20 @@ fn drive(
             blobs.wake();
         }
         send(&mut mirror, link);
-        if taken < MAX_BATCH {
+        if taken < MAX_BATCH && (mirror.is_busy() || !clients.has_more()) {
             let wake_at = mirror.poll_timeout().map_or(report_at, |at| at.min(report_at));
             thread::park_timeout(wake_at.saturating_sub(Now::system().tick));
         }
     }
     Ok(())
+}
+
+/// No commit waits for these. A reader's check is a question to each other member.
+fn is_for_a_client(head: &Envelope) -> bool {
+    match head {
+        Envelope::Policy(message) => matches!(**message, Message::Question(_)),
+        _ => matches!(head, Envelope::Mailbox(_) | Envelope::Leave | Envelope::FleetQuery(_)),
+    }
 }
 
 /// A reply that finds the link's queue full is lost, and its worker calls again.

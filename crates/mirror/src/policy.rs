@@ -1,6 +1,9 @@
 //! The policy that a mirror goes by: the newest in the log, with the members of the newest set.
 
-use crate::{Error, mailbox, store::Store};
+use crate::{
+    Error, mailbox,
+    store::{Store, VerifiedPolicy},
+};
 use sealrun_protocol::{
     Address,
     handover::{Chain, SetId},
@@ -8,17 +11,43 @@ use sealrun_protocol::{
     policy::{Policy, Seat},
 };
 use sealrun_storage::Disk;
+use std::sync::Arc;
 
 /// Also returns the bytes that the worker signed, which may name an earlier set.
 pub fn held<D: Disk>(
     store: &mut Store<D>,
     worker: Address,
 ) -> Result<Option<(Policy, Vec<u8>)>, Error> {
+    let Some(found) = verified(store, worker)? else { return Ok(None) };
+    let mut policy = found.policy.clone();
+    store.acceptor(&worker).inspect(|acceptor| follow_chain(&mut policy, acceptor.chain()));
+    Ok(Some((policy, found.signed.clone())))
+}
+
+/// Those of [`held`], without the cost of copying its rules.
+pub fn members<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<Vec<Address>, Error> {
+    let Some(found) = verified(store, worker)? else { return Ok(Vec::new()) };
+    let (members, set) = (found.policy.members.clone(), found.policy.set);
+    let mut policy = Policy { members, set, ..Policy::default() };
+    store.acceptor(&worker).inspect(|acceptor| follow_chain(&mut policy, acceptor.chain()));
+    Ok(policy.seats().map(|seat| seat.0).collect())
+}
+
+fn verified<D: Disk>(
+    store: &mut Store<D>,
+    worker: Address,
+) -> Result<Option<Arc<VerifiedPolicy>>, Error> {
+    let at = store.worker(&worker).and_then(|log| log.locate(log.slip_entry(&Policy::tag())?));
+    let Some(at) = at else { return Ok(None) };
+    if let Some(known) = store.policies.get(at) {
+        return Ok(Some(known));
+    }
     let slip = mailbox::filed_under(store, worker, &Policy::tag())?;
     let Some(Slip(_, Some(deposit))) = slip else { return Ok(None) };
-    let Some(mut policy) = Policy::verify(&deposit.letter, worker) else { return Ok(None) };
-    store.acceptor(&worker).inspect(|acceptor| follow_chain(&mut policy, acceptor.chain()));
-    Ok(Some((policy, deposit.letter)))
+    let Some(policy) = Policy::verify(&deposit.letter, worker) else { return Ok(None) };
+    let found = Arc::new(VerifiedPolicy { policy, signed: deposit.letter });
+    store.policies.insert(at, found.clone());
+    Ok(Some(found))
 }
 
 pub fn follow_chain(policy: &mut Policy, chain: &Chain) {

@@ -1,7 +1,7 @@
 //! Tells a client which mirrors a worker has, while the worker cannot.
 
 use super::Mirror;
-use crate::Error;
+use crate::{Error, policy};
 use sealrun_protocol::{
     Address, Envelope,
     mailbox::Message,
@@ -20,10 +20,7 @@ impl<D: Disk> Mirror<D> {
     ) -> Result<(), Error> {
         let members = match self.store.worker(&worker).and_then(|log| log.moved_to().cloned()) {
             Some(successors) => successors,
-            None => {
-                let policy = self.held_policy(worker)?.into_iter();
-                policy.flat_map(|(it, _)| it.members).flatten().map(|member| member.0).collect()
-            }
+            None => policy::members(&mut self.store, worker)?,
         };
         let items = user.map(|user| self.left.ids(worker, user));
         let answer = Message::Located(worker, nonce, self.identity.address(), members, items);

@@ -8,6 +8,7 @@ mod cleaner;
 mod copies;
 mod index;
 mod log;
+mod policies;
 mod record;
 mod results;
 mod sweep;
@@ -15,12 +16,14 @@ mod unread;
 
 pub use cleaner::Cleaner;
 pub use index::Worker;
+pub use policies::VerifiedPolicy;
 pub use record::{Change, Place, Placement, Record};
 pub use unread::Unread;
 
 use crate::{Error, Settings};
 use index::Index;
 use log::{Log, damage_at};
+use policies::Policies;
 use record::Location;
 use sealrun_handover::Acceptor;
 use sealrun_protocol::{Address, Identity, Rng, Secret, codec, mirror::Entry};
@@ -43,6 +46,7 @@ const BUFFER_BYTES: usize = 256 * 1024;
 pub struct Store<D> {
     pub log: Log<D>,
     pub index: Index,
+    pub policies: Policies,
     /// It was made just now, and so has forgotten nothing.
     pub is_new: bool,
     seed: Secret,
@@ -79,6 +83,7 @@ impl<D: Disk> Store<D> {
         let mut store = Self {
             log,
             index,
+            policies: Policies::default(),
             is_new,
             seed,
             reserve,

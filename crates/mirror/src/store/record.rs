@@ -33,7 +33,7 @@ pub struct Place {
 /// A record's place and size: all that memory holds of an entry.
 ///
 /// The segment has 24 bits, then the offset 24 and the size 16, both in units of 16 bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Location(#[n(0)] u64);
 
