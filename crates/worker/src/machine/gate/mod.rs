@@ -50,7 +50,7 @@ impl<D: Disk> Gate<'_, D> {
     /// The first lasting obstacle of any job, for the worker's own status.
     pub fn first_obstacle(&self) -> Option<Obstacle> {
         let Worker { scheduler, space, .. } = self.worker;
-        let storing = || scheduler.jobs().find_map(|(_, active)| active.waiting.clone());
+        let storing = || scheduler.jobs_under_way().find_map(|active| active.waiting.clone());
         self.of_worker()
             .or_else(|| space.are_mirrors_full().then_some(Obstacle::MirrorsForResult))
             .or_else(|| (scheduler.storing() > 0).then(storing)?)

@@ -36,6 +36,8 @@ pub struct Scheduler {
     pub gate: gate::Gate,
     started_by_task: Tally,
     packing_by_task: Tally,
+    /// The jobs that are packing or have exited.
+    storing: BTreeSet<JobId>,
     launched: usize,
     suspended: usize,
     /// When a launch last found a slot free.
@@ -121,7 +123,12 @@ impl Scheduler {
     }
 
     pub fn storing(&self) -> usize {
-        self.jobs.len() - self.queued() - self.running() - self.suspended
+        self.storing.len()
+    }
+
+    /// Those that are being stored, or have a slot.
+    pub fn jobs_under_way(&self) -> impl Iterator<Item = &Active> {
+        self.storing.iter().chain(self.started.keys()).map(|job| &self.jobs[job])
     }
 
     pub fn suspended(&self) -> usize {
@@ -172,6 +179,7 @@ impl Scheduler {
         let start = self.leave_stage(job);
         match stage {
             Stage::Staging => self.join_gate(job),
+            Stage::Packing(_) | Stage::Exited(_) => _ = self.storing.insert(job),
             Stage::Queued if start.is_some() => self.note_move(job),
             _ => {}
         }
@@ -214,6 +222,7 @@ impl Scheduler {
             Stage::Packing(_) => *self.packing_by_task.of_mut(active.task()) -= 1,
             _ => {}
         }
+        self.storing.remove(&job);
         let start = self.started.remove(&job)?;
         *self.started_by_task.of_mut(self.jobs[&job].task()) -= 1;
         Some(start)

@@ -16,6 +16,9 @@ const OUT_OF_REACH: Duration = Duration::from_secs(1);
 const MAX_AHEAD_INPUT_BYTES: u64 = 2 << 20;
 /// A result up to this size is hardly more than the job's records.
 const TINY_RESULT_BYTES: usize = 1024;
+/// Every card says what holds up the queue. Users who are held up keep their place, and so come to
+/// be among the first few.
+const NEXT_USERS: usize = 64;
 
 impl Scheduler {
     /// Whether a job is queued, and has a slot or may be started ahead of one.
@@ -73,10 +76,10 @@ impl Scheduler {
         tasks.get(task).and_then(|it| it.slots).is_some_and(|most| others.count() >= most as usize)
     }
 
-    /// The first queued job of each user and task, or only of this job's.
+    /// The first queued job of each task of the next users, or only of this job's.
     pub fn fronts(&self, like: Option<JobId>) -> impl Iterator<Item = JobId> {
         let like = like.map(|job| &self.jobs[&job]);
-        let all = self.queue.users().take_while(move |_| like.is_none());
+        let all = self.queue.users().take(if like.is_none() { NEXT_USERS } else { 0 });
         let users = all.chain(like.map(Active::user));
         let fronts = users.flat_map(|user| self.queue.first_of_each_task(user));
         fronts.filter(move |job| like.is_none_or(|it| it.task() == self.jobs[job].task()))
