@@ -19,7 +19,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::task::JoinSet;
 
@@ -64,11 +64,20 @@ pub struct Options {
 /// The worst that the watchers of all workers have seen.
 #[derive(Default)]
 struct Stalls {
-    /// With records waiting and no commit.
+    /// With records waiting and no commit, or with no answer at all.
     longest_ms: AtomicU64,
     /// When that was, and what the journal said.
     longest: Mutex<Option<(u64, Value)>>,
     slowest_status_ms: AtomicU64,
+}
+
+/// One worker's. The first commit of each of its lives starts it.
+#[derive(Default)]
+struct Watch {
+    /// The term and the committed entry.
+    previous: Option<(Option<u64>, Option<u64>)>,
+    is_armed: bool,
+    waiting_since: Option<Instant>,
 }
 
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
@@ -221,31 +230,39 @@ async fn harass(
     Ok(crashes)
 }
 
-/// Times one worker's commits from outside. The first commit of each of its lives starts the watch.
+/// Times one worker's commits from outside.
 async fn watch(dir: PathBuf, stalls: Arc<Stalls>) {
-    let mut previous = None;
-    let mut armed = false;
-    let mut waiting_since: Option<Instant> = None;
+    let mut watch = Watch::default();
     loop {
         let asked = Instant::now();
         if let Ok(journal) = journal_status(&dir).await {
-            stalls.slowest_status_ms.fetch_max(asked.elapsed().as_millis() as u64, Relaxed);
-            let [term, committed, last] =
-                ["term", "committed", "last_seq"].map(|it| journal[it].as_u64());
-            if previous != Some((term, committed)) {
-                armed = previous.is_some() && journal["phase"] == "leading";
-                (previous, waiting_since) = (Some((term, committed)), None);
-            }
-            if armed && last > committed {
-                let waited =
-                    asked.saturating_duration_since(*waiting_since.get_or_insert(Instant::now()));
-                let waited_ms = waited.as_millis() as u64;
-                if stalls.longest_ms.fetch_max(waited_ms, Relaxed) < waited_ms {
-                    *stalls.longest.lock().expect("no watcher panics") = Some((now_us(), journal));
-                }
+            let answered = Instant::now();
+            stalls.slowest_status_ms.fetch_max((answered - asked).as_millis() as u64, Relaxed);
+            let waited_ms = watch.stall(&journal, asked..answered).as_millis() as u64;
+            if stalls.longest_ms.fetch_max(waited_ms, Relaxed) < waited_ms {
+                *stalls.longest.lock().expect("no watcher panics") = Some((now_us(), journal));
             }
         }
         sleep_ms(STALL_POLL_MS).await;
+    }
+}
+
+impl Watch {
+    /// How long the journal has stalled, by its status. A worker that does not answer commits
+    /// nothing either, so the wait for that status counts too.
+    fn stall(&mut self, journal: &Value, call: Range<Instant>) -> Duration {
+        let [term, committed, last] =
+            ["term", "committed", "last_seq"].map(|it| journal[it].as_u64());
+        let was_armed = self.is_armed && self.previous.is_some_and(|it| it.0 == term);
+        let silence = was_armed.then(|| call.end - call.start);
+        if self.previous != Some((term, committed)) {
+            self.is_armed = self.previous.is_some() && journal["phase"] == "leading";
+            (self.previous, self.waiting_since) = (Some((term, committed)), None);
+        }
+        let waited = (self.is_armed && last > committed).then(|| {
+            call.start.saturating_duration_since(*self.waiting_since.get_or_insert(call.end))
+        });
+        waited.max(silence).unwrap_or_default()
     }
 }
 
@@ -261,4 +278,20 @@ fn newcomers_waits(record: &[Entry], jobs: Range<usize>) -> [Waits; 2] {
         Waits::to_answer(record, |job| submitted.get(&job).copied()),
         Waits::to_end(record, |job| cancelled.get(&job).copied()),
     ]
+}
+
+#[test]
+fn a_blocked_loop_is_a_stall_and_a_restart_is_none() {
+    let (mut watch, start) = (Watch::default(), Instant::now());
+    let mut stall_ms = |[term, committed, last]: [u64; 3], call: Range<u64>| {
+        let journal =
+            json!({ "phase": "leading", "term": term, "committed": committed, "last_seq": last });
+        let at = |ms| start + Duration::from_millis(ms);
+        watch.stall(&journal, at(call.start)..at(call.end)).as_millis()
+    };
+    assert_eq!(stall_ms([1, 5, 6], 0..900), 0);
+    assert_eq!(stall_ms([1, 6, 7], 1000..1010), 0);
+    assert_eq!(stall_ms([1, 6, 7], 1310..1320), 300);
+    assert_eq!(stall_ms([1, 7, 7], 1500..3000), 1500);
+    assert_eq!(stall_ms([2, 8, 8], 3200..5000), 0);
 }
