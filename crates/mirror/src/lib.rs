@@ -63,6 +63,8 @@ pub struct Settings {
     pub maintenance_interval: Duration,
     /// The rest between two checks of every stored entry.
     pub scrub_interval: Duration,
+    /// A start or a move is followed by repairs. Spare copies of small results wait this long.
+    pub spare_delay: Duration,
     /// Other mirrors of the lab that are gone for good, and that no check of a policy waits for.
     pub lost_mirrors: Vec<sealrun_protocol::Address>,
 }
@@ -136,6 +138,7 @@ impl Default for Settings {
             least_hole_bytes: 4096,
             maintenance_interval: Duration::from_secs(10),
             scrub_interval: DAY,
+            spare_delay: Duration::from_secs(600),
             lost_mirrors: Vec::new(),
         }
     }

@@ -89,7 +89,11 @@ impl<D: Disk> Mirror<D> {
                 Some(policy) => {
                     let (inputs, is_running) =
                         (self.left.all_inputs(worker), self.was_called_lately(worker, now));
-                    self.surveyor.begin(worker, &policy, inputs, is_running, now.tick)
+                    self.surveyor.begin(worker, &policy, inputs, is_running, now.tick);
+                    if policy.names(self.identity.address()) {
+                        let (seqs, delay) = (self.store.spares(&worker), self.settings.spare_delay);
+                        self.surveyor.add_spares(worker, seqs, delay, now.tick);
+                    }
                 }
                 None => self.surveyor.forget(worker),
             }
@@ -171,6 +175,9 @@ impl<D: Disk> Mirror<D> {
         match &mut answer {
             Answer::Page(page) => self.discount_deleted(worker, &mut page.holdings),
             Answer::Items(_, items) => self.take_copies(worker, std::mem::take(items), now)?,
+            Answer::Results(_, parcels)
+                if !self.has_room_to_spare(worker, parcels.len())
+                    && self.surveyor.drop_spares(worker) => {}
             Answer::Results(..) if self.space.is_disk_short(&self.store) => {
                 answer = Answer::Nothing
             }
@@ -238,6 +245,16 @@ impl<D: Disk> Mirror<D> {
                 Answer::Deleted(tombstones.count() as u64)
             }
         })
+    }
+
+    /// Whether the worker's log, and everybody's, would still take under half of their room.
+    fn has_room_to_spare(&self, worker: Address, bytes: usize) -> bool {
+        let (Self { store, space, settings, .. }, added) = (self, 2 * bytes as u64);
+        let own = store.worker(&worker).map_or(0, |log| log.used_bytes());
+        let on_disk = space.free_bytes(store).saturating_sub(2 * settings.min_free_bytes);
+        !space.is_short(store, &worker)
+            && own + added <= settings.quota_bytes.saturating_sub(own).min(self.gate.room(worker))
+            && store.log.disk_bytes() + added <= on_disk
     }
 
     fn holdings(&self, worker: Address, after: Option<Name>, most: usize) -> Vec<Holding> {

@@ -39,6 +39,12 @@ impl<D: Disk> Store<D> {
         Ok((lacking, seqs.next()))
     }
 
+    /// The entries of which this mirror may lack a result that has a deposit.
+    pub fn spares(&self, worker: &Address) -> Vec<u64> {
+        let spares = self.results(worker).and_then(|it| it.spares.as_ref());
+        spares.into_iter().flatten().copied().collect()
+    }
+
     /// An entry's term, and a bit for each result that it lacks and that has not been released.
     pub fn withheld_from(&mut self, worker: &Address, seq: u64) -> Result<(u64, Vec<u8>), Error> {
         let (Some(at), mut bytes) = (self.locate(worker, seq), Vec::new()) else {
@@ -99,6 +105,12 @@ impl<D: Disk> Store<D> {
             }
             if has_gained {
                 self.store_again(worker, own)?;
+            }
+            if !self.lacks_results(&worker, theirs.entry.seq)?
+                && let Some(log) = self.index.workers.get_mut(&worker)
+                && let Some(spares) = log.results.as_mut().and_then(|it| it.spares.as_mut())
+            {
+                spares.remove(&theirs.entry.seq);
             }
         }
         Ok(())

@@ -295,6 +295,10 @@ impl Worker {
 
     fn file(&mut self, slips: Vec<Slip>, seq: u64) {
         for Slip(tags, deposit) in slips {
+            let attached = deposit.as_ref().and_then(|it| it.attached);
+            if let (Some(results), Some((seq, _))) = (&mut self.results, attached) {
+                results.note_deposit_of(seq);
+            }
             let filed = self.slips.get_or_insert_default();
             for tag in tags {
                 filed.remove(&tag);

@@ -36,6 +36,9 @@ pub struct Results {
     /// The first and the last entry whose results may have been withheld.
     #[n(4)]
     pub lacks: Option<(u64, u64)>,
+    /// The entries among those that a deposit points at. They are worth a third copy.
+    #[n(5)]
+    pub spares: Option<BTreeSet<u64>>,
 }
 
 impl Results {
@@ -48,8 +51,15 @@ impl Results {
         self.lacks.is_some_and(|(first, last)| (first..=last).contains(&seq))
     }
 
+    pub fn note_deposit_of(&mut self, seq: u64) {
+        if self.may_lack(seq) {
+            self.spares.get_or_insert_default().insert(seq);
+        }
+    }
+
     /// The log now has only these entries.
     pub fn narrow_to(&mut self, seqs: Range<u64>) {
+        self.spares.iter_mut().for_each(|all| all.retain(|seq| seqs.contains(seq)));
         self.kept.retain(|(seq, ..)| seqs.contains(seq));
         self.erased.retain(|(seq, _), _| seqs.contains(seq));
         let within = |(first, last): (u64, u64)| {

@@ -56,6 +56,7 @@ struct Watched {
     /// The left inputs that had been announced when the last round began.
     announced: BTreeSet<BlobId>,
     has_moved: bool,
+    first_round_at: Option<Duration>,
     due_at: Duration,
     /// Rounds in a row that have found things no better.
     retries: u32,
@@ -153,6 +154,20 @@ impl Surveyor {
         let reread = 1 + policy.set.map_or(0, |set| u64::from(set.tag));
         let past = Past { reread, settled: watched.settled, stuck };
         self.rounds.insert(worker, Round::new(names, policy, parties, past, rng));
+    }
+
+    /// Has the round that has just begun fetch these entries' results too, once the first is that old.
+    pub fn add_spares(&mut self, worker: Address, seqs: Vec<u64>, delay: Duration, now: Duration) {
+        let Some(watched) = self.workers.get_mut(&worker) else { return };
+        if now.saturating_sub(*watched.first_round_at.get_or_insert(now)) >= delay {
+            self.rounds.entry(worker).and_modify(|round| round.spares = seqs);
+        }
+    }
+
+    /// Returns whether the round was fetching them.
+    pub fn drop_spares(&mut self, worker: Address) -> bool {
+        let round = self.rounds.get_mut(&worker).filter(|it| it.is_fetching_spares);
+        round.map(Round::drop_spares).is_some()
     }
 
     pub fn expects(&self, from: Address, worker: Address, nonce: u64) -> bool {

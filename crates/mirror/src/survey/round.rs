@@ -22,6 +22,8 @@ use std::{
 const STEP_PAUSE: Duration = Duration::from_millis(2);
 const RETRY: Duration = Duration::from_millis(700);
 const TRIES: u32 = 4;
+/// In one question.
+const MAX_SPARES: usize = 64;
 
 /// Who takes part. It need not come from a policy: any set can be filled from any other.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -79,6 +81,9 @@ pub struct Round {
     /// Entries that lack their small results, and where to look for more.
     lacking: Vec<u64>,
     lacking_from: Option<u64>,
+    /// Entries whose results are not short, and are fetched last if nothing else is.
+    pub spares: Vec<u64>,
+    pub is_fetching_spares: bool,
     /// Where this mirror's log ended at first. A busy one's present end would never be reached.
     end: Option<Version>,
     short: u64,
@@ -111,10 +116,17 @@ impl Round {
             items: BTreeMap::new(),
             lacking: Vec::new(),
             lacking_from: None,
+            spares: Vec::new(),
+            is_fetching_spares: false,
             end: None,
             short: 0,
             outcome: None,
         }
+    }
+
+    pub fn drop_spares(&mut self) {
+        self.spares.clear();
+        self.lacking.clear();
     }
 
     /// Those that have yet to answer.
@@ -246,7 +258,8 @@ impl Round {
                 }
             }
             Topic::Results(seqs) => {
-                self.lacking.drain(..tried.unwrap_or(seqs.len()).clamp(1, seqs.len()));
+                let done = tried.unwrap_or(seqs.len()).clamp(1, seqs.len());
+                self.lacking.drain(..done.min(self.lacking.len()));
             }
         }
         None
@@ -269,6 +282,10 @@ impl Round {
             Some((Topic::Results(self.lacking.clone()), others))
         } else if let Some(from) = self.lacking_from.take() {
             Some((Topic::Lacking(from), self.parties.needed.clone()))
+        } else if self.short == 0 && !self.spares.is_empty() && !others.is_empty() {
+            self.lacking = self.spares.split_off(self.spares.len().saturating_sub(MAX_SPARES));
+            self.is_fetching_spares = true;
+            self.next_topic()
         } else {
             self.outcome = Some(match self.short {
                 0 if self.has_fetched => Outcome::Settled(Hash::of(&self.digest.0)),

@@ -235,7 +235,8 @@ impl Story {
     /// A worker with one slot and three mirrors, all level.
     fn settled(seed: u64) -> Result<Self, Violation> {
         let marathon = r#"tasks.marathon = { command = ["/m", "{n}"], params.n.type = "int" }"#;
-        let world = World::new(Dice::new(seed), 3, format!("slots = 1\n{TASKS}{marathon}"));
+        let mut world = World::new(Dice::new(seed), 3, format!("slots = 1\n{TASKS}{marathon}"));
+        world.keeps_witnesses = true;
         let mut story = Self::new(world, false);
         story.calm().map(|()| story)
     }

@@ -111,6 +111,8 @@ pub struct World {
     pub left_quota: sealrun_mirror::LeftQuota,
     /// What each mirror keeps free, from its next start. The worker's reserve grows with it.
     pub margin_bytes: u64,
+    /// A mirror that starts now fetches no spare copy of a small result, as if it had too little room.
+    pub keeps_witnesses: bool,
     /// Who may log in at a node, from its next start.
     pub relay_access: Access,
     /// The text of `worker.toml`, but for those mirrors.
@@ -219,6 +221,7 @@ impl World {
             wiped_mirrors: Vec::new(),
             blob_quota: sealrun_mirror::blobs::Limits::default().quota_bytes,
             left_quota: Default::default(),
+            keeps_witnesses: false,
             margin_bytes: node::Node::mirror_settings().min_free_bytes,
             relay_access: Access::Open,
             finder: None,

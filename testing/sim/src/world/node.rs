@@ -282,6 +282,9 @@ impl World {
             left: self.left_quota,
             ..Node::mirror_settings()
         };
+        if self.keeps_witnesses {
+            settings.spare_delay = Duration::MAX;
+        }
         // Most gaps in these short segments are under the default.
         if node % 2 == 1 {
             settings.least_hole_bytes = 1;

@@ -299,6 +299,10 @@ impl Manager {
             Call::ConfirmReaders(number) => self.confirming = Some(number),
             Call::Recount(number) => {
                 self.recounting = Some(number);
+                // This worker may never run again, and only it can ask for a spare copy.
+                for id in std::mem::take(&mut self.upkeep.uncollected).into_keys() {
+                    self.replicator.set_spare(id, true, self.now);
+                }
                 self.replicator.recount(self.now);
                 self.emit(BlobEvent::Reread(self.replicator.reread_by()));
             }

@@ -69,6 +69,24 @@ fn a_stop_counts_only_small_results_that_have_been_read() -> Result<(), Violatio
 }
 
 #[test]
+fn a_result_gets_its_spare_copy_although_its_worker_stops_at_once() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.are_tasks_sure = true;
+    story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![3] });
+    let draft = sealrun_client::core::Draft { key: Some("FC1".into()), ..story.draft("quick") };
+    let job = story.world.submit(0, vec![draft])[0];
+    story.step_until(|it| it.world.checker.outcome(job).is_some())?;
+    story.world.switch_off(Who::Client(0));
+    assert_eq!(story.stop_verdict()?, Ok(()));
+    story.world.switch_off(Who::Copy(0));
+    story.world.leap(super::HOUR);
+    story.world.run_for(30 * SECOND)?;
+    let owed = story.world.checker.owed_blobs(story.world.now).into_iter().find(|it| it.job == job);
+    assert_eq!(story.holders_of(&owed.expect("nobody has collected it")), [0, 1, 2]);
+    Ok(())
+}
+
+#[test]
 fn a_stop_gives_the_witness_the_small_results_of_a_silent_holder() -> Result<(), Violation> {
     for seed in 0..3 {
         let (mut story, [witness, silent, holder]) = Story::with_a_witness(seed)?;

@@ -7,7 +7,7 @@ use crate::{
     world::{Site, Sizes, Stop, Who},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, mailbox::Name};
 use sealrun_storage::fake::FakeDisk;
 use std::time::Duration;
 
@@ -170,6 +170,28 @@ fn a_holder_that_missed_a_compaction_is_searched_for_the_results() -> Result<(),
         story.lose_the_worker_and(&[holder]);
         story.world.swap_mirror_disk(away, &before);
         story.rebuild()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_witness_gets_a_spare_copy_of_each_uncollected_result() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, [witness, ..]) = Story::with_a_witness(seed)?;
+        let jobs = story.leave_small_results(3)?;
+        story.world.run_for(10 * SECOND)?;
+        let world = &mut story.world;
+        world.switch_off(WORKER);
+        world.keeps_witnesses = false;
+        world.stop(Who::Node(witness), Stop::Kill);
+        world.run_for(60 * SECOND)?;
+        world.leap(HOUR);
+        world.run_for(30 * SECOND)?;
+        for job in jobs {
+            world.search_for(&world.clients[0].user.clone(), vec![(Name::Outcome(job), job)]);
+            world.run_for(SECOND)?;
+            assert_eq!(world.access.holders.iter().filter(|it| it.0 == job).count(), 3);
+        }
     }
     Ok(())
 }

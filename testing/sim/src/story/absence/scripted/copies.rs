@@ -67,9 +67,10 @@ fn a_drain_counts_only_copies_that_have_been_read() -> Told {
     it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
     it.estate.results = it.run_reagents(OWNER)?;
     it.run_for(A_WHILE)?;
-    let world = it.world();
+    let (job, world) = (it.estate.results[0], it.world());
     world.switch_off(WORKER);
-    let blob = world.checker.owed_blobs(world.now)[0].blob.id;
+    let owed = world.checker.owed_blobs(world.now).into_iter().find(|it| it.job == job);
+    let blob = owed.expect("nobody has collected it").blob.id;
     [a, b].into_iter().for_each(|node| world.spoil_piece(node, blob, 0));
     // So that no fetch of a spare copy reads the others.
     let newcomer = (0..4).find(|it| ![leaver, a, b].contains(it)).expect("there are four");
@@ -77,4 +78,33 @@ fn a_drain_counts_only_copies_that_have_been_read() -> Told {
     it.drain(leaver);
     it.retire_once_drained(leaver)?;
     it.check_estate()
+}
+
+#[test]
+fn left_inputs_follow_two_moves_that_no_survey_came_between() -> Told {
+    for seed in 0..4 {
+        let (mut it, [a, b, c]) = Absence::settled(seed, 5)?;
+        it.build_an_estate()?;
+        it.go_away(Return::OwnDisk);
+        let has_inputs = |it: &Absence, job| {
+            it.story.world.checker.request(job).is_some_and(|it| it.inputs.is_some())
+        };
+        while !it.estate.left.iter().any(|&job| has_inputs(&it, job)) {
+            it.world().switch_on(Who::Client(OWNER));
+            it.run_for(SECOND)?;
+            it.leave_jobs()?;
+        }
+        it.world().access.loses_surveys = true;
+        for node in [a, b] {
+            it.drain(node);
+            it.wait(|it| it.members().contains(&node).then(|| "it stays a member".into()))?;
+        }
+        it.world().access.loses_surveys = false;
+        [a, b].into_iter().try_for_each(|node| it.retire_once_drained(node))?;
+        it.await_all_clear()?;
+        it.replace_disk(c);
+        it.await_all_clear()?;
+        it.finish()?;
+    }
+    Ok(())
 }

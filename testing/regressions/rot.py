@@ -1,0 +1,28 @@
+"""A bit flips in one of a result's first two copies. After the all-clear, the other's disk is replaced."""
+
+from chores import *
+
+
+def copies(rig):
+    found = {node: (rig.dir / f"relay{node}/mirror/blobs").rglob("*") for node in nodes(rig)}
+    whole = ((node, path) for node, paths in found.items() for path in paths if not path.suffix)
+    return [(node, path) for node, path in whole if path.stat().st_size > 2e6]
+
+
+def outlast_rot_and_a_new_disk(*key):
+    with site() as rig:
+        job = rig.cli("submit", "w", "reagent" if key else "spend", "tag=FC1", "bytes=3000000", *key)
+        job = job.stdout.strip()
+        until(lambda: rig.job("status", job).get("state") == "succeeded", "the run")
+        first = copies(rig)
+        rig.cli("worker", "stop", "--wait", "--dir", "w")
+        expect_set_up(len(first) == 2, "the result has not just two holders")
+        (_, path), (sound, _) = first
+        if not CONTROL:
+            with path.open("r+b") as file:
+                byte = os.pread(file.fileno(), 1, 1_500_000)
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), 1_500_000)
+        until(lambda: is_all_clear(rig), "the all-clear", 60)
+        replace_disk(rig, sound)
+        rig.cli("fetch", job, "--out", "got", "--wait", "25s", ok=False)
+        need(rig.intact("FC1", "got"), "the all-clear let the mirrors' last sound copy go")
