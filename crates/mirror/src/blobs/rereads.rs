@@ -70,10 +70,10 @@ impl Blobs {
     /// `read_some` returns how many are left.
     pub(crate) fn reread_records(
         &self,
-        read_some: impl FnOnce(&mut Unread) -> Result<u64, Error>,
+        read_some: impl FnOnce(Name, &mut Unread) -> Result<u64, Error>,
     ) -> Result<(), Error> {
         let Some(mut turn) = lock(&self.rereads).records.pop_front() else { return Ok(()) };
-        let (records, mut rereads) = (read_some(&mut turn.unread)?, lock(&self.rereads));
+        let (records, mut rereads) = (read_some(turn.name, &mut turn.unread)?, lock(&self.rereads));
         if let Some(reading) = rereads.reading_of(&turn) {
             reading.records = records;
             rereads.records.extend((records > 0).then_some(turn));

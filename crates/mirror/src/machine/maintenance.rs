@@ -18,7 +18,14 @@ impl<D: Disk> Mirror<D> {
         let is_due = self.reread_timeout().is_some_and(|at| at <= now.tick);
         let Some(blobs) = self.blobs.as_ref().filter(|_| is_due) else { return Ok(()) };
         self.reread_at = now.tick + REREAD_PAUSE;
-        blobs.reread_records(|unread| self.store.read_some(unread))
+        blobs.reread_records(|[worker, asker], unread| {
+            let left = self.store.read_some(unread)?;
+            if left == 0 && asker == worker {
+                // It is stopping, and leaves its last spare copies to the mirrors.
+                self.surveyor.hurry(worker, now.tick);
+            }
+            Ok(left)
+        })
     }
 
     pub(super) fn maintain(&mut self, now: Now) -> Result<(), Error> {

@@ -99,7 +99,7 @@ impl Surveyor {
         self.look_again(worker, LONGEST_RETRY, now);
     }
 
-    /// The worker waits to retire this mirror, so a shortage is looked at again soon.
+    /// The worker stops, or waits to retire this mirror, so its copies are looked at again soon.
     pub fn hurry(&mut self, worker: Address, now: Duration) {
         self.look_again(worker, GRACE, now);
     }

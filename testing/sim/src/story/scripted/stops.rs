@@ -79,7 +79,6 @@ fn a_result_gets_its_spare_copy_although_its_worker_stops_at_once() -> Result<()
     story.world.switch_off(Who::Client(0));
     assert_eq!(story.stop_verdict()?, Ok(()));
     story.world.switch_off(Who::Copy(0));
-    story.world.leap(super::HOUR);
     story.world.run_for(30 * SECOND)?;
     let owed = story.world.checker.owed_blobs(story.world.now).into_iter().find(|it| it.job == job);
     assert_eq!(story.holders_of(&owed.expect("nobody has collected it")), [0, 1, 2]);
