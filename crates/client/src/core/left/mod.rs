@@ -7,7 +7,7 @@ mod inputs;
 mod items;
 mod plan;
 
-use super::{Book, Core, Entry, Event, Fact, Record, peer::Peer};
+use super::{Book, Core, Entry, Event, Fact, Hint, Record, peer::Peer};
 use inputs::Inputs;
 use items::{Items, Members};
 use sealrun_protocol::{
@@ -300,7 +300,7 @@ impl Core {
         if is_off && self.next_may_be_refused(worker) {
             self.advance_search(worker, now);
         }
-        while is_off
+        while (is_off || self.is_next_cancel_put_off(worker))
             && self.peers[&worker].leaving.items.has_room()
             && !(self.is_searching(worker) && self.next_may_be_refused(worker))
         {
@@ -315,6 +315,14 @@ impl Core {
         members.add(self.book.mirrors_of(worker));
         items.send(members, || self.news.lets_pass(worker), &mut self.commands, now.tick);
         Some(())
+    }
+
+    /// A worker records nothing of a cancel that it answers with "not now", but a left request outlasts
+    /// its restart.
+    fn is_next_cancel_put_off(&self, worker: Address) -> bool {
+        let next = self.peers[&worker].leaving.due.first().filter(|it| it.0 == Step::Cancel);
+        next.and_then(|it| self.book.job(it.2))
+            .is_some_and(|it| matches!(it.hint, Some(Hint::NotNow(_))))
     }
 
     /// Whether the next request to be left may have reached the worker, so that a deposit may say that

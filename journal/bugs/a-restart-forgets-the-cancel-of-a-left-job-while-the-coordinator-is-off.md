@@ -1,0 +1,8 @@
+# A restart forgot the cancel of a left job while the coordinator was off
+
+- **Found by.** A model that tested left jobs.
+- **How it showed.** `cancel --leave` exited with 14 while the worker waited for its coordinator. After a restart, the reagent ran.
+- **Cause.** A client left a cancel only for a worker that was off. This one answered "not now", and kept the cancel in memory.
+- **Fix.** A cancel that gets any "not now" is left too.
+- **Test.** `fleet/a-restart-forgets-the-cancel-of-a-left-job-while-the-coordinator-is-off.py`.
+- **Cost.** Such a command can exit with 14 where a busy worker would soon have answered.
