@@ -46,6 +46,7 @@ pub enum Command {
         force: bool,
     },
     /// A reload that is answered at once, since the mirrors that would confirm it may be gone.
+    /// It ends no drain.
     Reread,
     /// Answers with why a reload would need `force`, or else with null. It fails if the files remove a guard.
     Misfits,
@@ -104,7 +105,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_command(&mut self, number: u64, command: Command, now: Now) -> Result {
         self.set_time(now);
         let answer = match command {
-            Command::Status => Ok(json!(self.status())),
+            Command::Status | Command::Reread => Ok(json!(self.status())),
             Command::Metrics => Ok(self.metrics().into()),
             Command::DeclareDead { mirror } => {
                 self.journal.declare_dead(mirror);
@@ -125,10 +126,6 @@ impl<D: Disk> Worker<D> {
             }
             // Only the shell can read the file, so it answers this itself.
             Command::Misfits => Ok(Value::Null),
-            Command::Reread => {
-                self.change_mode(Mode::Draining, Mode::Open);
-                Ok(json!(self.status()))
-            }
             command if !self.serving => {
                 self.backlog.hold_command(number, command);
                 return Ok(());
