@@ -204,7 +204,9 @@ impl Book {
         let workers = view.workers.iter().filter(|(id, it)| self.lacks(id, it, office, view));
         // No upload can show that a ticket had no other holder.
         let holders = view.earlier_holders.iter().filter(|_| is_census);
-        let all = workers.map(|(id, _)| (id, &view.awaited_names[id])).chain(holders);
+        let all = workers
+            .map(|(id, it)| (id, view.awaited_names.get(id).unwrap_or(&it.name)))
+            .chain(holders);
         let names = all.filter(|(id, _)| !view.waived.contains(&(round, **id))).map(|it| it.1);
         BTreeSet::from_iter(names).into_iter().cloned().collect()
     }

@@ -113,6 +113,7 @@ pub struct Worker<D: Disk> {
     // Each of these belongs to one file.
     backlog: calls::Backlog,
     claims: Option<Box<claims::Claims>>,
+    partings: claims::Partings,
     compaction: compaction::Compaction,
     fleet: fleet::Fleet,
     left: left::Left,
@@ -209,6 +210,7 @@ impl<D: Disk> Worker<D> {
             uploads: Default::default(),
             backlog: Default::default(),
             claims: None,
+            partings: Default::default(),
             compaction: Default::default(),
             fleet: Default::default(),
             left: Default::default(),
@@ -238,6 +240,7 @@ impl<D: Disk> Worker<D> {
         self.set_time(now);
         self.handle_fleet_link(&event);
         self.claims.iter_mut().for_each(|claims| claims.handle_link(&event, now.tick));
+        self.partings.handle_link(&event, now.tick);
         self.sources.asker.handle_link(&event, now);
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
@@ -348,6 +351,7 @@ impl<D: Disk> Worker<D> {
             self.deposits_due_at(),
             self.fleet_timeout(),
             self.claims.as_ref().and_then(|claims| claims.poll_timeout(self.now.tick)),
+            self.partings.poll_timeout(self.now.tick),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),
             self.scheduler.poll_timeout(self.now.tick),
             self.supervision.poll_timeout(),

@@ -133,10 +133,7 @@ impl<D: Disk> Worker<D> {
             Step::Erase(job, result) => self.erase(job, result),
             Step::Deposit(job) => self.mailbox.note_owed(job),
             Step::DropLeft(item) => self.journal.drop_left(item),
-            Step::Claims(due) if let Some(claims) = &mut self.claims => {
-                claims.handle_committed(due, self.now.tick)
-            }
-            Step::Claims(_) => {}
+            Step::Claims(due) => self.handle_claims_committed(due),
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

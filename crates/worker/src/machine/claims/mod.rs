@@ -5,8 +5,10 @@
 mod commands;
 mod hosting;
 mod parked;
+mod parting;
 mod requests;
 
+pub use parting::Partings;
 pub use requests::Ruling;
 
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
@@ -59,7 +61,7 @@ impl Claims {
         self.coordinator.handle_link(event);
     }
 
-    pub fn handle_committed(&mut self, due: Due, now: Duration) {
+    fn handle_committed(&mut self, due: Due, now: Duration) {
         match due {
             Due::Batch(number) => self.claimant.handle_committed(number, now),
             Due::Answer(number, answer) => self.claimant.handle_answer(number, *answer, now),
@@ -142,6 +144,7 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn advance_claims(&mut self) -> Result {
         self.join_claims()?;
+        self.advance_partings()?;
         if self.claims.is_none() {
             return Ok(());
         }
@@ -157,6 +160,15 @@ impl<D: Disk> Worker<D> {
             self.commands.push_back(command);
         }
         Ok(())
+    }
+
+    pub(super) fn handle_claims_committed(&mut self, due: Due) {
+        if let Due::Batch(number) = due {
+            self.partings.handle_committed(number, self.now.tick);
+        }
+        if let Some(claims) = &mut self.claims {
+            claims.handle_committed(due, self.now.tick);
+        }
     }
 
     /// Whether the job has yet to get a fresh answer to a spend, or to meet a [`Self::veto`].

@@ -12,7 +12,6 @@ use sealrun_protocol::{
     fleet::{Origin, Roster, Succession},
     message::ClientMessage,
 };
-use sealrun_worker::Config;
 use std::time::Duration;
 
 impl Lab {
@@ -44,10 +43,7 @@ impl Lab {
             worker,
         );
         self.fleet.wait_for_laptops()?;
-        let settings = format!("fleet = '{}'{SETTINGS}", ticket.membership);
-        let config = Config::parse(&settings).expect("valid");
-        self.world().lab.instruments[at].settings = settings;
-        self.world().step_instrument(at, |worker, _| worker.handle_config(config));
+        self.reload(at, format!("fleet = '{}'{SETTINGS}", ticket.membership));
         Ok(())
     }
 

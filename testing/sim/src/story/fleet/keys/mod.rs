@@ -5,6 +5,7 @@ mod admin;
 mod lab;
 #[cfg(test)]
 mod scripted;
+mod settings;
 mod storm;
 
 use super::{ADA, FleetStory};
@@ -34,6 +35,8 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     lab.free_a_claim(false)?;
     lab.switch_off_while_asking()?;
     lab.use_what_is_left()?;
+    lab.race_among_edits()?;
+    lab.leave_with_a_claim(2)?;
     Ok(lab.fleet.story.world.report)
 }
 

@@ -31,6 +31,11 @@ fn an_old_file_takes_no_worker_back_to_a_former_ticket() -> Told {
     Ok(())
 }
 
+#[test]
+fn a_worker_that_is_forced_out_frees_its_keys_later() -> Told {
+    (0..4).try_for_each(|seed| Lab::with_hub(seed)?.leave_with_a_claim(HUB))
+}
+
 impl Lab {
     fn restart(&mut self, at: usize) -> Told {
         self.world().stop(Who::Instrument(at), Stop::Kill);

@@ -18,8 +18,8 @@ def case_it_never_will_frees_the_key():
         need(
             said["started"] is False and said["key_scope"] == "worker", f"set-up: the job is {said['state']}"
         )
-        second = rig.job("run", "seq2", *FC1, user="bob")
-        need(second["state"] == "succeeded", f"the key is still claimed by {second['claimed_by']}")
+        until(lambda: rig.job("run", "seq2", *FC1, user="bob")["state"] == "succeeded", "the key to be free")
+        started_once(rig)
 
 
 main(globals())

@@ -1,0 +1,52 @@
+//! Reloads, old files and a departure, among jobs and restarts.
+
+use super::lab::{Lab, SETTINGS, WORKERS};
+use crate::{
+    Violation,
+    world::{Stop, Who},
+};
+use sealrun_worker::Config;
+use std::time::Duration;
+
+impl Lab {
+    /// Whichever settings a restart finds, the worker stays in its fleet.
+    pub(super) fn race_among_edits(&mut self) -> Result<(), Violation> {
+        let (key, at) = (self.new_key(), self.world().dice.below(WORKERS));
+        (0..WORKERS).for_each(|at| _ = self.run(at, key));
+        let before = self.world().lab.instruments[at].settings.clone();
+        self.reload(at, format!("{before}# Serviced.\n"));
+        let world = self.world();
+        let gap = world.dice.millis(1, 60);
+        world.run_for(gap)?;
+        let unguarded = before.replace(", require_key = true", "");
+        world.lab.instruments[at].settings = world.dice.pick(&[before, unguarded, SETTINGS.into()]);
+        let how = world.dice.pick(&[Stop::Kill, Stop::PowerLoss]);
+        world.stop(Who::Instrument(at), how);
+        self.calm()
+    }
+
+    /// The first worker cancels a job while the host is off, and is forced out of the fleet.
+    pub(super) fn leave_with_a_claim(&mut self, host: usize) -> Result<(), Violation> {
+        let key = self.new_key();
+        let job = self.hold_in_queue(0, key)?;
+        self.fleet.turn_off(Who::Instrument(host));
+        self.cancel(job);
+        self.pass(Duration::from_secs(3))?;
+        self.reload(0, SETTINGS.into());
+        self.pass(Duration::from_secs(3))?;
+        if self.world().dice.percent(50) {
+            self.world().stop(Who::Instrument(0), Stop::PowerLoss);
+        }
+        self.calm()?;
+        self.pass(Duration::from_secs(60))?;
+        self.run(1, key);
+        self.finish()?;
+        self.expect_start(key, "its worker said that it never will, and kept its claim")
+    }
+
+    pub(super) fn reload(&mut self, at: usize, settings: String) {
+        let config = Config::parse(&settings).expect("valid");
+        self.world().lab.instruments[at].settings = settings;
+        self.world().step_instrument(at, |worker, _| worker.handle_config(config));
+    }
+}
