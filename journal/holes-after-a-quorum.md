@@ -6,7 +6,7 @@ which the manual lets people restore at any time. Five finds came of that. The w
 **Decision.** No byte of output is destroyed until a quorum of the mirrors has it.
 
 - While the disk has unpromised room for the rest of the sealed copy, the files stay whole.
-- Otherwise they give back what a quorum has reported, and all results together seal at most eight chunks ahead of that. With no mirrors, the job waits.
+- Otherwise they give back what a quorum has reported, and all large results together seal at most four chunks ahead of that. Seven, with their pieces' padding, took more than the 32 MiB that are kept for it. With no mirrors, the job waits.
 - Full mirrors drop one unfinished result for another only if no quorum has any chunk of it.
 - A start that lacks chunks fetches those that the mirrors have, and seals the others from the folder.
 - A mark, `has-holes-BLOB`, is synced in the job's folder before the first hole. It goes once every hole is filled. A survey of a marked folder

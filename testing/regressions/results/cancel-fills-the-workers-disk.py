@@ -31,7 +31,7 @@ def attempt(has_holes):
             return abs(shutil.disk_usage(disk).free - before) < 1e6
 
         until(has_settled, "the sealing")
-        need(shutil.disk_usage(disk).free > 135e6, "sealing has taken more than its window of the disk")
+        need(shutil.disk_usage(disk).free > 170e6, "sealing has taken more than its window of the disk")
         if has_holes:
             need(next(disk.rglob("data.bin")).stat().st_blocks * 512 < 110e6, "set-up: it has too few holes")
             size = shutil.disk_usage(disk).used + 70_000_000

@@ -8,6 +8,7 @@
 //! | started, and nothing of either | interrupted, with its output so far; `started: null` if nothing shows that it did | the same |
 //! | exited | its true outcome, if its supervisor synced the output; or interrupted, with its exit code and its output as it is now | the same |
 //! | exited, with a small result's hash | its true outcome; as above if the output has changed | the same |
+//! | exited, and cancelled during a fault | cancelled, with its output kept | the same |
 //! | exited, with a blob | its true outcome; as above if the blob cannot be completed | the same |
 //!
 //! After a gap, a worker that knows that its disk went back ends a job of which it finds nothing as unknown.
@@ -25,7 +26,7 @@ use crate::{
 use parked::Parked;
 use sealrun_protocol::{
     JobId, codec,
-    job::{Outcome, Payload, Request, State, Verdict},
+    job::{Kept, Outcome, Payload, Request, State, Verdict},
 };
 use sealrun_runner::Adoptee;
 use sealrun_storage::Disk;
@@ -190,7 +191,7 @@ impl<D: Disk> Worker<D> {
             self.set_stage(job, Stage::Exited(Box::new(outcome)));
             self.scheduler.job_mut(job).has_files = true;
             self.salvage(job);
-        } else if outcome.excerpt.is_some() {
+        } else if outcome.excerpt.is_some() || outcome.kept == Some(Kept::GivenUp) {
             self.set_stage(job, Stage::Packing(Box::new(outcome)));
             self.scheduler.job_mut(job).has_files = true;
             self.salvage(job);

@@ -5,16 +5,17 @@ use sealrun_protocol::{
     BlobId, Hash,
     job::{Blob, State},
     limits::CHUNK_BYTES,
+    message::ClientMessage,
 };
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
     blobs::{BlobEvent, Opened, Purpose, Survey},
-    machine::{Effect, OutputDisk},
+    machine::{DiskOp, Effect, OutputDisk},
 };
 use std::{cell::Cell, io, ops::Range, time::Duration};
 
 /// One more than a tight disk holds twice.
-const CHUNKS: u32 = 8;
+const CHUNKS: u32 = 5;
 
 /// A large result, beside a file that cannot be delivered.
 #[derive(Default)]
@@ -168,6 +169,23 @@ fn an_interrupted_jobs_folder_is_not_kept_with_holes_after_a_restart() {
     bench.pass(Duration::from_secs(1));
     folder.serve(&mut bench);
     assert!(folder.is_pruned.get() && bench.outcome(OWNER, job).output.is_some());
+}
+
+#[test]
+fn a_cancel_during_a_fault_outlasts_a_kill_while_the_output_is_set_aside() {
+    let fault = Some((io::ErrorKind::StorageFull, 0)).into();
+    let (mut bench, folder) = (Bench::new(), Folder { fault, ..Folder::default() });
+    let job = bench.start(OWNER, "echo");
+    bench.finish_with(job, End::Exited(0), Output::Folder("out".into()));
+    folder.serve(&mut bench);
+    bench.ask(OWNER, ClientMessage::CancelId(job));
+    bench.pass(Duration::from_secs(3));
+    let sets_aside = |it: &mut Effect| matches!(it, Effect::Pack { op: DiskOp::SetAside, .. });
+    assert_eq!(bench.effects.extract_if(.., sets_aside).count(), 1);
+
+    bench.restart();
+    folder.serve(&mut bench);
+    assert_eq!(bench.ending(job), (State::Cancelled, Some(true)));
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl<D: Disk> Worker<D> {
         let due = self.packers.iter().filter(|(_, packer)| is_due(packer));
         for job in Vec::from_iter(due.map(|(job, _)| *job)) {
             self.record_exit(job)?;
-            self.try_again(job);
+            self.try_again(job)?;
         }
         Ok(())
     }
@@ -61,33 +61,22 @@ impl<D: Disk> Worker<D> {
         let sealing = self.packers.iter().filter(|(_, it)| matches!(it.state, Packing::Sealing(_)));
         Vec::from_iter(sealing.map(|(job, _)| *job))
             .into_iter()
-            .for_each(|job| self.try_again(job));
+            .for_each(|job| self.seal_again(job));
     }
 
-    fn try_again(&mut self, job: JobId) {
+    fn try_again(&mut self, job: JobId) -> Result {
         let Packer { state, failed, given_up, .. } = self.packer(job);
         match state {
             Packing::Salvaging { failed: failed @ true } => {
                 *failed = false;
                 self.effects.push_back(Effect::Salvage(job));
             }
-            // It may be waiting for room.
-            Packing::Sealing(it) if it.abandoned || failed.is_empty() => {
-                self.go_on_sealing(job, |_| {})
-            }
+            Packing::Sealing(_) => self.seal_again(job),
             _ if failed.is_empty() => {}
-            // The disk may have room for only one chunk, and only the first frees any.
-            Packing::Sealing(_) => {
-                failed.sort_by_key(
-                    |op| if let DiskOp::Seal(chunk) = op { Some(*chunk) } else { None },
-                );
-                let first = failed.remove(0);
-                self.assign(job, first);
-            }
             state => {
                 let failed = mem::take(failed);
                 match (state, *given_up) {
-                    (Packing::Surveying | Packing::Hashing(_), true) => self.keep_instead(job),
+                    (Packing::Surveying | Packing::Hashing(_), true) => self.keep_instead(job)?,
                     // The files may not be as they were surveyed.
                     (Packing::Hashing(_), false) => self.survey(job),
                     (Packing::Opening, true) => self.restore(job),
@@ -95,6 +84,21 @@ impl<D: Disk> Worker<D> {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn seal_again(&mut self, job: JobId) {
+        let Packer { state: Packing::Sealing(sealing), failed, .. } = self.packer(job) else {
+            return;
+        };
+        // It may be waiting for room.
+        if sealing.abandoned || failed.is_empty() {
+            return self.go_on_sealing(job, |_| {});
+        }
+        // The disk may have room for only one chunk, and only the first frees any.
+        failed.sort_by_key(|op| if let DiskOp::Seal(chunk) = op { Some(*chunk) } else { None });
+        let first = failed.remove(0);
+        self.assign(job, first);
     }
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
@@ -169,18 +173,17 @@ impl<D: Disk> Worker<D> {
         let leave = if is_spent { Effect::Forget(blob) } else { Effect::Blobs(Call::Park(blob)) };
         self.after_commit(Step::Effect(leave));
         match self.packers[&job] {
-            Packer { given_up: true, .. } => self.keep_instead(job),
+            Packer { given_up: true, .. } => self.keep_instead(job)?,
             Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),
             _ => self.survey(job),
         }
         Ok(())
     }
 
-    fn keep_instead(&mut self, job: JobId) {
+    pub(super) fn keep_instead(&mut self, job: JobId) -> Result {
         let (state, note, kept) = (State::Cancelled, GIVEN_UP.into(), Some(Kept::GivenUp));
         let outcome =
             Outcome { state, note, kept, excerpt: None, ..self.outcome_so_far(job).clone() };
-        self.set_stage(job, Stage::Packing(Box::new(outcome)));
-        self.set_aside(job);
+        self.record_and_set_aside(job, outcome.clone(), outcome)
     }
 }

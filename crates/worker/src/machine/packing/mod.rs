@@ -88,6 +88,9 @@ impl<D: Disk> Worker<D> {
                 let outcome = interrupted(self.outcome_so_far(job).clone(), LOST);
                 self.finish(job, Outcome { kept: None, ..outcome })?
             }
+            Done::Surveyed(Some(_)) if self.outcome_so_far(job).kept == Some(Kept::GivenUp) => {
+                self.keep_instead(job)?
+            }
             Done::Surveyed(Some(survey)) => self.surveyed(job, survey)?,
             Done::Hashed(chunks) => {
                 self.record_blob(job, chunks)?;
@@ -272,23 +275,27 @@ impl<D: Disk> Worker<D> {
             if outcome.kept.is_none() {
                 return self.finish(job, outcome);
             }
-            // No shim can vouch for a folder that has moved, so the record does.
             let exit = Outcome {
                 state: outcome.state,
                 excerpt: outcome.output.as_ref().map(digest_of),
                 ..self.outcome_so_far(job).clone()
             };
-            self.record(Record::Exited(job, exit))?;
-            self.set_stage(job, Stage::Packing(Box::new(outcome)));
-            let packer = self.packer(job);
-            (packer.exit_recorded, packer.state) = (true, Packing::SettingAside);
-            self.assign_after_commit(job, DiskOp::SetAside);
-            return Ok(());
+            return self.record_and_set_aside(job, exit, outcome);
         }
         if len > LARGE_BYTES {
             self.record_exit(job)?;
         }
         self.enter(job, Packing::Hashing(survey), DiskOp::Hash);
+        Ok(())
+    }
+
+    /// No shim can vouch for a folder that has moved, so the record does.
+    fn record_and_set_aside(&mut self, job: JobId, exit: Outcome, outcome: Outcome) -> Result {
+        self.record(Record::Exited(job, exit))?;
+        self.set_stage(job, Stage::Packing(Box::new(outcome)));
+        let packer = self.packer(job);
+        (packer.exit_recorded, packer.state) = (true, Packing::SettingAside);
+        self.assign_after_commit(job, DiskOp::SetAside);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use crate::{
 };
 use sealrun_protocol::{
     JobId,
-    job::{State, Verdict},
+    job::{Kept, State, Verdict},
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
@@ -81,7 +81,11 @@ impl<D: Disk> Worker<D> {
         *outcome = upgraded(outcome.clone(), max_output);
         let new = Packer::new(Packing::Salvaging { failed: false }, self.now.tick);
         let (may_have_holes, inherited) = (outcome.output.is_some(), outcome.output.is_some());
-        self.packers.insert(job, Packer { exit_recorded: true, may_have_holes, inherited, ..new });
+        let given_up = outcome.kept == Some(Kept::GivenUp);
+        self.packers.insert(
+            job,
+            Packer { exit_recorded: true, may_have_holes, inherited, given_up, ..new },
+        );
         self.effects.push_back(Effect::Salvage(job));
     }
 }

@@ -14,10 +14,12 @@ use std::{
 const CHUNK: u64 = CHUNK_BYTES as u64;
 /// Some are read and sealed while another waits for the disk.
 const AT_ONCE: usize = 3;
-/// How much may be on a tight disk twice, of all results together.
+/// The room that is kept for sealing on a tight disk, of all results together.
 pub const SEALING_BYTES: u64 = 8 * CHUNK;
 /// The part of that for small results, so that they never wait for a large one.
 const SMALL_SHARE: u64 = CHUNK;
+/// How much of large results may be there twice. The rest is for their pieces' padding.
+const LARGE_SHARE: u64 = 4 * CHUNK;
 
 /// Proof that these chunks and the listing are synced here and on a quorum of the mirrors, in a blob
 /// that a committed record names.
@@ -112,7 +114,7 @@ impl Sealing {
             return Some(DiskOp::Release(Sealed(self.released..safe)));
         }
         let next = *self.missing.front()?;
-        let share = if self.len > LARGE_BYTES { SEALING_BYTES - SMALL_SHARE } else { SMALL_SHARE };
+        let share = if self.len > LARGE_BYTES { LARGE_SHARE } else { SMALL_SHARE };
         let fits = borrowed + self.offset(next + 1) - self.offset(self.released) <= share;
         // Nothing comes back until the listing is whole.
         let may_seal = !in_place || fits || (1..self.listing_chunks).contains(&next);
