@@ -58,6 +58,16 @@ def stop(rig):
     worker.wait()
 
 
+def kill_with_shims(rig):
+    worker = rig.processes["w"]
+    worker.send_signal(signal.SIGSTOP)
+    for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for shim in children.read_text().split():
+                os.kill(int(shim), signal.SIGKILL)
+    rig.kill("w")
+
+
 def start(rig):
     rig.start_worker("w")
     until(

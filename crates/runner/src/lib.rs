@@ -30,6 +30,7 @@ mod shared;
 mod shim;
 mod slot;
 mod supervisor;
+mod table;
 mod task;
 mod verdict;
 mod wire;
@@ -42,7 +43,9 @@ use sealrun_protocol::{JobId, job::Span};
 
 pub use adoption::{interrupt_tasks_in, kill_tasks_in, results_in, shims_in};
 pub use os::{Siblings, failed_write, most_slots, remove_tree};
-pub use run_folder::{prepare_run_folder, recover_run_folder, run_folder_of, run_folders_of};
+pub use run_folder::{
+    learn_of_run_folder, prepare_run_folder, recover_run_folder, run_folder_of, run_folders_of,
+};
 pub use runner::{Config, Runner};
 pub use shim::helper_main;
 pub use task::{Launch, ParamError, PauseScope, Task, Tasks, ValueError};

@@ -15,12 +15,14 @@ use sealrun_storage::{is_unfinished, replace_file};
 
 use crate::adoption::has_old_shims;
 use crate::copies::Mode;
-use crate::folders::{self, Folders, SLOTS, if_present, is_same};
+use crate::folders::{self, Folders, NAMES, SLOTS, SUPERVISORS, if_present, is_same};
 use crate::import::import;
 use crate::{os, shims_in};
 
 /// In the worker's folder: its run folder's path, from there.
 const POINTER: &str = "run-folder";
+/// Likewise: a run folder that only its journal knew of, and that lies elsewhere.
+const FOUND: &str = "former-run-folder";
 /// In a run folder: its worker's address, a line break, and the path of that worker's folder.
 pub const MARKER: &str = "run-folder-of";
 /// The run folder up to release 0.4.0, and wherever none can be made beside the worker's.
@@ -121,11 +123,45 @@ pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     }
 }
 
+/// The journal says that the worker in `dir` last ran its jobs in `former`. Returns whether that is
+/// news, so that it must start again, and will then bring what that holds into `present`.
+///
+/// A copy of a worker that has run jobs of its own takes nothing from a folder that another still has.
+pub fn learn_of_run_folder(
+    dir: &Path,
+    worker: Address,
+    former: &Path,
+    present: &Path,
+) -> io::Result<bool> {
+    // It may be on another machine, or another account's.
+    let is_ours = marker(former).is_ok_and(|it| it.is_some_and(|(named, _)| named == worker));
+    if !is_ours
+        || is_same(former, present)
+        || has_brought(present, former)
+        || !is_trusted(former, dir)?
+    {
+        return Ok(false);
+    }
+    let is_known = found_beside(dir, worker)?.iter().any(|it| is_same(it, former));
+    let is_vacant = shims_in(former)? == 0;
+    let is_first_start = Folders::at(present.into()).noted(SUPERVISORS).len() <= 1;
+    if is_known || mode_for(former, dir)? == Mode::Copy && !(is_vacant && is_first_start) {
+        return Ok(false);
+    }
+    replace_file(&dir.join(FOUND), former.as_os_str().as_bytes()).map(|()| is_vacant)
+}
+
+fn has_brought(to: &Path, from: &Path) -> bool {
+    Folders::at(to.into()).noted(NAMES).iter().any(|it| it == from.as_os_str().as_bytes())
+}
+
 /// A restore can make a worker lose track of a run folder, which then lies beside it under a former
 /// name. One in which shims work is left to adoption, which finds it through them.
 fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::Result<()> {
     for found in found_beside(dir, worker)? {
         let mode = mode_for(&found, dir)?;
+        let may_copy =
+            if found.parent() == dir.parent() { may_copy } else { !has_brought(to, &found) };
         if !is_same(&found, to) && (may_copy || mode == Mode::Move) && shims_in(&found)? == 0 {
             import(&found, to, mode, false).map_err(|error| {
                 io::Error::other(format!("{}, or move it away", cannot_take(&found, error)))
@@ -135,9 +171,11 @@ fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::
     Ok(())
 }
 
+/// With the one that the journal told of.
 fn found_beside(dir: &Path, worker: Address) -> io::Result<Vec<PathBuf>> {
     let mut own = Vec::new();
-    for found in neighbours(dir).filter(|it| has_run_folder_name(it)) {
+    let elsewhere = read(&dir.join(FOUND))?.map(|it| OsStr::from_bytes(&it).into());
+    for found in neighbours(dir).filter(|it| has_run_folder_name(it)).chain(elsewhere) {
         let is_its_own = match marker(&found) {
             Ok(Some((named, _))) => named == worker,
             Ok(None) => found.with_extension("") == dir && has_run_jobs(&found),

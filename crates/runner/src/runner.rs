@@ -2,18 +2,19 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use sealrun_protocol::{JobId, Rng, message::Stream};
+use sealrun_storage::Memo;
 
 use crate::adoption::{self, RealHost};
 use crate::folders::{self, Folders};
 use crate::shared::SharedQueue;
 use crate::supervisor::Supervisor;
 use crate::wire::Setup;
-use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, inputs, os};
+use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, inputs, os, table};
 
 const MAX_SLOTS: u16 = 4096;
 
@@ -30,6 +31,8 @@ pub struct Config {
     pub siblings: Option<Siblings>,
     /// With `false`, tasks can do all that the worker's account can.
     pub sandbox: bool,
+    /// Names the last runner of this worker's folder since the machine started.
+    pub memo: Memo,
 }
 
 /// Runs launches, first in first out. When the last clone is dropped, running tasks carry on.
@@ -58,6 +61,10 @@ impl Runner {
         let folders = Folders::create(&config.dir)?;
         // In the range of a lock's length.
         let id = SupervisorId(1 + Rng::system().below(1 << 62));
+        if let Some([last, ..]) = config.memo.read() {
+            table::hand_over(&folders, SupervisorId(last));
+        }
+        config.memo.write([id.0, 0, 0]);
         let host = RealHost::open(folders.clone(), id)?;
 
         let mut private = vec![folders.name.clone()];
@@ -76,8 +83,10 @@ impl Runner {
             siblings: config.siblings,
             open_files: os::raise_open_files(),
             file_bytes,
+            table: table::create(id).ok(),
         };
-        let supervisor = Supervisor::start(setup, slots, host)?;
+        let supervisor =
+            Supervisor::start(setup, slots, host).inspect_err(|_| table::forget(id))?;
         let queue = supervisor.queue();
         let thread = thread::Builder::new().name("runner".into());
         let supervisor = Some(thread.spawn(move || supervisor.run(on_finished))?);
@@ -143,6 +152,10 @@ impl Runner {
     pub fn kill_all(&self) {
         self.0.queue.change(|queue| queue.kill_all());
         self.0.queue.adoption(|adoption, host| adoption.kill_all(host));
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.0.folders.name
     }
 
     /// Where the caller puts the job's inputs before it launches. They go when the job ends.

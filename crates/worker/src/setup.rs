@@ -1,15 +1,16 @@
 //! A worker's folder: making one, and reading what is in it.
 
 use crate::{Applied, Config, config::SEPARATOR};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sealrun_link::{LinkConfig, Reload};
 use sealrun_protocol::{Address, Identity, PublicKeys, Rng, codec};
 use sealrun_storage::{DirLock, RealDisk, create_private_dir, replace_file};
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 pub const SETTINGS: &str = "worker.toml";
@@ -22,6 +23,8 @@ pub const JOURNAL: &str = "journal";
 
 /// As many as Linux follows.
 const MAX_LINKS: u32 = 40;
+const LOCK_TRIES: u32 = 200;
+const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
 const TEMPLATE: &str = r#"
 # How many jobs may run at once. Settings go above the first task.
@@ -123,15 +126,36 @@ pub fn create(dir: &Path) -> Result<DirLock> {
 
 /// Waits a little, since a shim that a killed worker was spawning shares its lock until the exec.
 pub fn lock(dir: &Path) -> Result<DirLock> {
-    for _ in 0..200 {
-        if let Some(lock) =
-            DirLock::take(dir).with_context(|| format!("cannot open {}", dir.display()))?
-        {
+    for _ in 0..LOCK_TRIES {
+        if let Some(lock) = try_lock(dir)? {
             return Ok(lock);
         }
-        std::thread::sleep(std::time::Duration::from_millis(10));
+        std::thread::sleep(LOCK_PAUSE);
     }
-    anyhow::bail!("another worker is already running in {}", dir.display())
+    bail!("another worker is already running in {}", dir.display())
+}
+
+/// `None` while a worker runs in `dir`. One whose folder has been replaced, as by a backup, shows
+/// only by the lock of its run folder, and no command reaches it.
+pub fn try_lock(dir: &Path) -> Result<Option<DirLock>> {
+    let lock = DirLock::take(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    let Some(lock) = lock else { return Ok(None) };
+    // A start says what is wrong with one that cannot be read.
+    let run_folders = crate::kept::run_folders(dir).unwrap_or_default();
+    let is_in_use = |it: &PathBuf| {
+        File::open(it).is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    };
+    for _ in 0..LOCK_TRIES {
+        if !run_folders.iter().any(is_in_use) {
+            return Ok(Some(lock));
+        }
+        std::thread::sleep(LOCK_PAUSE);
+    }
+    bail!(
+        "{} was replaced while its worker ran, and that worker is still running. Send it SIGTERM, \
+         as `systemctl stop` does, which spares its jobs",
+        dir.display()
+    )
 }
 
 pub fn save_identity(

@@ -10,16 +10,11 @@ def crash(then):
         rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more="require_key = true"))
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until(lambda: rig.starts()["began"], "the start")
-        worker = rig.processes["w"]
-        worker.send_signal(signal.SIGSTOP)
+        rig.processes["w"].send_signal(signal.SIGSTOP)
         go.touch()
         # The shim clears its slot once it has reported.
         until(lambda: not list(rig.dir.glob("w.jobs/work/*/*")), "the task's end", 60)
-        if not os.environ.get("CONTROL"):
-            for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
-                for shim in children.read_text().split():
-                    os.kill(int(shim), signal.SIGKILL)
-        rig.kill("w")
+        rig.kill("w") if os.environ.get("CONTROL") else kill_with_shims(rig)
         then(next(rig.dir.glob("w.jobs/jobs/*/out/reads")))
         start(rig)
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "60s")

@@ -16,7 +16,7 @@ use crate::handover::Handover;
 use crate::os::{self, Mark, SlotHolder};
 use crate::shim::Counter;
 use crate::slot::JobFiles;
-use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
+use crate::{Finished, Output, Remarks, ShimId, SupervisorId, table};
 
 /// Ends the name of a handover whose job a restore may have reached.
 const RESTORED: &str = "restored";
@@ -271,7 +271,10 @@ pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
 /// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
 /// until none is alive. Their jobs will be interrupted.
 pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
-    kill_all_but(dir, |_| false).map(drop)
+    let shims = holders(&Folders::at(dir.into()))?;
+    kill_all_but(dir, |_| false)?;
+    shims.values().for_each(|shim| table::forget(shim.supervisor));
+    Ok(())
 }
 
 /// Likewise, but spares the shims that hold output which their disk has refused. Returns how many.

@@ -69,7 +69,11 @@ impl Shim<'_> {
     fn first_handover(&self, running: Option<JobId>) -> impl FnOnce() + Send + use<> {
         let (drafts, folders, slot) =
             (self.slot.detach(running), self.folders.clone(), self.setup.slot);
-        move || drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot))
+        let table = self.setup.table;
+        move || {
+            drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot));
+            table.into_iter().for_each(os::Segment::remove);
+        }
     }
 }
 

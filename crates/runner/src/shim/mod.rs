@@ -19,16 +19,14 @@ use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use sealrun_protocol::{JobId, Now};
 
-use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Turn, Turns,
+    self, Channel, Children, Command, Number, Process, Sandbox, SlotLock, Turn, Turns,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
@@ -130,9 +128,9 @@ impl<'a> Shim<'a> {
         // The sandbox may have mounted its own.
         os::check_numbers()?;
         Ok(Self {
+            slot: Slot::new(id, setup.open_table(&claims)?),
             setup,
             worker,
-            slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             folders,
             parents,
             lock,

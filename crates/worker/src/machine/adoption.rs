@@ -5,6 +5,7 @@ use super::{
     packing::remark,
     scheduler::{Stage, Unspent},
 };
+use crate::state::record::Record;
 use sealrun_protocol::{
     JobId,
     job::{Outcome, State},
@@ -52,6 +53,20 @@ impl<D: Disk> Worker<D> {
     /// These supervisors ran in a folder of which this one is a copy. Call it before anything else.
     pub fn set_originals(&mut self, supervisors: Vec<SupervisorId>) {
         self.supervision.originals = supervisors;
+    }
+
+    /// Where the journal says that jobs last ran.
+    pub fn run_folder(&self) -> Option<&str> {
+        self.state.run_folder.as_deref()
+    }
+
+    /// Call it while serving, once nothing is left to bring from [the last](Self::run_folder).
+    pub fn set_run_folder(&mut self, path: &str) -> Result {
+        if self.run_folder() == Some(path) {
+            Ok(())
+        } else {
+            self.record(Record::RunFolder(path.into()))
+        }
     }
 
     /// Whether the next [`Self::advance`] could record a start, or one may be open.

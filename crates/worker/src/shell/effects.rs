@@ -9,6 +9,7 @@ use sealrun_protocol::limits::BATCH_BYTES;
 impl Shell {
     /// Returns whether any was answered at once, which gives the state machine more to do.
     pub(super) fn carry_out_effects(&mut self) -> Result<bool> {
+        self.settle_run_folder()?;
         let mut answered = false;
         while let Some(effect) = self.worker.poll_effect() {
             answered |= matches!(

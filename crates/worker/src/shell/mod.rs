@@ -10,6 +10,7 @@ mod outputs;
 mod presence;
 mod privacy;
 mod restore;
+mod run_folder;
 mod settings;
 mod stopping;
 
@@ -66,12 +67,13 @@ enum Event {
     Blob(BlobEvent),
     Command(Command, oneshot::Sender<Answer>),
     Read(settings::Reading, Box<Result<Config>>),
+    RunFolderDeleted,
     Stop,
 }
 
-/// The worker has written the journal's settings to its folder, and needs a new process for them.
+/// The worker needs a new process for the journal's settings, which it has saved, or for its run folder.
 #[derive(Debug, thiserror::Error)]
-#[error("the worker has restored its settings, and must be started again")]
+#[error("the worker must be started again")]
 pub struct Restart;
 
 struct Shell {
@@ -92,6 +94,7 @@ struct Shell {
     readings: mpsc::UnboundedSender<settings::Reading>,
     /// It is being rebuilt on an empty disk.
     is_recovery: bool,
+    has_settled_run_folder: bool,
     alarm: Alarm,
     stopping: Option<Stopping>,
     /// The numbers of the commands that are answered at the exit.
@@ -159,14 +162,8 @@ pub async fn serve<L: Launcher + 'static>(
     let synced = forward(&sender, |()| Event::Synced);
     let disk = open_disk(&dir.join(setup::JOURNAL), Box::new(move || synced(())))?;
     let owner = setup::first_owner(&dir)?;
-    let journal = Settings {
-        memo: Memo::open_for_folder(
-            &dir.join(Memo::place()),
-            &identity.address().to_string(),
-            &dir,
-        ),
-        ..journal
-    };
+    let memo = |name: String| Memo::open_for_folder(&dir.join(Memo::place()), &name, &dir);
+    let journal = Settings { memo: memo(identity.address().to_string()), ..journal };
     let mut worker = Worker::open(
         disk,
         journal,
@@ -188,12 +185,15 @@ pub async fn serve<L: Launcher + 'static>(
     let run_folder =
         prepare(&dir, identity.address()).context("cannot prepare a folder for running jobs")?;
     guard.add_run_folder(&run_folder);
+    let _held = run_folder::hold(&run_folder);
+    helpers.spawn(run_folder::watch(dir.clone(), run_folder.clone(), sender.clone()));
     let tasks = sealrun_runner::Config {
         dir: run_folder,
         slots: slots as u32,
         private: privacy::hidden(&dir, &config.hide),
         siblings: privacy::other_workers(&dir),
         sandbox: config.sandbox,
+        memo: memo(format!("runner-{}", identity.address())),
     };
     let report = forward(&sender, Event::Finished);
     let on_finished = move |finished| {
@@ -245,6 +245,7 @@ pub async fn serve<L: Launcher + 'static>(
         commands: 0,
         readings,
         is_recovery,
+        has_settled_run_folder: false,
         alarm: Alarm::default(),
         stopping,
         waiting_stops: Vec::new(),
@@ -374,6 +375,7 @@ impl Shell {
             }
             Event::Read(reading, config) => self.handle_read(reading, *config, now)?,
             Event::Command(command, asker) => self.pass_on(command, asker, now)?,
+            Event::RunFolderDeleted => self.handle_deleted_run_folder()?,
             Event::Stop if self.is_recovery => bail!("the recovery was stopped"),
             Event::Stop => self.begin_to_stop(false, now),
         }

@@ -1,6 +1,6 @@
 //! Rebuilds a worker on an empty disk, from its mirrors and its owner's identity.
 
-use super::run_locked;
+use super::{Restart, run_locked};
 use crate::{Config, setup};
 use anyhow::{Result, ensure};
 use sealrun_client::Client;
@@ -30,7 +30,11 @@ pub async fn recover(
     let LinkConfig { relays, token, ca, proxy, .. } = link;
     // It starts no task, and the machine may have no sandbox.
     let config = Config { relays, token, ca, proxy, mirrors, sandbox: false, ..Config::default() };
-    run_locked(dir, config, None).await?;
+    match run_locked(dir, config.clone(), None).await {
+        // It has learnt of its former run folder.
+        Err(error) if error.is::<Restart>() => run_locked(dir, config, None).await?,
+        ended => ended?,
+    }
     for file in setup::check_alone(dir)?.include.iter().filter(|it| !dir.join(it).exists()) {
         tracing::warn!("put {} back before the start, from the folder `included`", file.display());
     }

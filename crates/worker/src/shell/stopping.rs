@@ -99,7 +99,7 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWor
     // One that is only just starting or stopping may not answer, so it is asked until it has.
     let (mut answer, mut looks_elsewhere) = (None, 0);
     loop {
-        if let Some(lock) = DirLock::take(dir)? {
+        if let Some(lock) = setup::try_lock(dir)? {
             return Ok((lock, serde_json::from_value(answer.unwrap_or_default())?));
         }
         // The lock of the folder itself does not reach another machine.

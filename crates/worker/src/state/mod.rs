@@ -37,6 +37,7 @@ pub struct State {
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
     pub keyed_until_ms: BTreeMap<String, u64>,
+    pub run_folder: Option<String>,
     /// See [`Record::AsFiles`].
     pub as_files: BTreeMap<String, u64>,
     /// The IDs of the latest saved commands that were obeyed, by their numbers.
@@ -131,6 +132,7 @@ pub enum Subject {
     Skip(u64),
     OnceKeyed,
     AsFiles,
+    RunFolder,
     Obeyed(u64),
     Dropped(JobId),
     Forgot,
@@ -170,6 +172,7 @@ impl State {
             Record::OnceKeyed(tasks, until_ms) => {
                 (self.once_keyed, self.keyed_until_ms) = (tasks.clone(), until_ms.clone())
             }
+            Record::RunFolder(path) => self.run_folder = Some(path.clone()),
             Record::AsFiles(tasks) => self.as_files.clone_from(tasks),
             Record::Obeyed(number, id) => {
                 self.obeyed.insert(*number, *id);
@@ -290,6 +293,7 @@ impl State {
             Subject::OnceKeyed => {
                 Some(Record::OnceKeyed(self.once_keyed.clone(), self.keyed_until_ms.clone()))
             }
+            Subject::RunFolder => self.run_folder.clone().map(Record::RunFolder),
             Subject::AsFiles => Some(Record::AsFiles(self.as_files.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
@@ -518,6 +522,7 @@ impl Subject {
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),
             Record::OnceKeyed(..) => Some(Self::OnceKeyed),
+            Record::RunFolder(_) => Some(Self::RunFolder),
             Record::AsFiles(_) => Some(Self::AsFiles),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),

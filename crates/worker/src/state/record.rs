@@ -108,6 +108,9 @@ pub enum Record {
     /// What some tasks' recent results took as files, where that was far more than their archives.
     #[n(62)]
     AsFiles(#[n(0)] BTreeMap<String, u64>),
+    /// The path of the run folder, which a backup of the worker's own may not know.
+    #[n(97)]
+    RunFolder(#[n(0)] String),
     /// A saved command that was obeyed: how many came before it, and its ID.
     #[n(63)]
     Obeyed(#[n(0)] u64, #[n(1)] u64),

@@ -210,7 +210,7 @@ async fn reload(dir: &Path, command: Admin) -> Result<Value> {
 
 /// Replaces this process with a new run of its command. Returns only if it cannot.
 fn start_again() -> io::Error {
-    tracing::info!("starting again, with the journal's settings");
+    tracing::info!("starting again");
     crate::log::finish();
     match std::env::current_exe() {
         Ok(program) => std::process::Command::new(program).args(std::env::args_os().skip(1)).exec(),

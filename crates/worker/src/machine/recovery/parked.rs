@@ -82,6 +82,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Skip(_)
         | Record::OnceKeyed(..)
         | Record::AsFiles(_)
+        | Record::RunFolder(_)
         | Record::Obeyed(..)
         | Record::Dropped(..)
         | Record::Forgot(_)

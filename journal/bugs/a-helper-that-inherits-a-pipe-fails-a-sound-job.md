@@ -1,0 +1,12 @@
+# A helper that only inherits a pipe fails a sound job
+
+**Open.** Found by a model that reviewed [the fix for terminated compressors](a-terminated-compressor-succeeds-with-an-empty-file.md), which caused it.
+`testing/regressions/limits/a-helper-that-inherits-a-pipe-fails-a-sound-job.py` shows it.
+
+A task stops a monitor that writes a file of the result, has a pipe as its input, and takes a moment to end. The job fails, with its output.
+A `wait` after the `kill` avoids it.
+
+**Cause.** The shim cannot learn who sent the signal, and such a process looks like a compressor that an outsider has cut short.
+
+**What was weighed.** Excusing a process whose pipe is empty or has no writer would excuse `xz`, which holds its data after it has read all of it.
+Linux does not say whether a process has ever read a given pipe. Undoing the fix would bring back a false success, which is worse.

@@ -1,0 +1,29 @@
+"""A worker and all its shims are killed amid a sheet of short jobs. CONTROL=1 spares the shims."""
+
+from steps import *
+
+ROWS = 100
+
+
+def case_only_jobs_that_had_a_slot_are_interrupted():
+    # Only jobs that prove short are started ahead.
+    outrank_other_scripts()
+    with Rig() as rig:
+        command = ["sh", "-c", f"echo $0 >> {rig.counter}; sleep 0.05", "{n}"]
+        task = f'[tasks.quick]\ncommand = {json.dumps(command)}\nparams.n = {{ type = "int" }}\n'
+        rig.add_worker("w", rig.add_user(), urls=Line(rig, rtt_s=0.3).urls, tasks=task)
+        sheet = rig.sheet(["worker,task,key,n", *(f"w,quick,K{n},{n}" for n in range(ROWS))])
+        batch = rig.spawn("batch", "batch", sheet, "--wait", "200s")
+        until(lambda: len(rig.starts()) >= ROWS / 2, "half of the jobs", 90)
+        rig.kill("w") if os.environ.get("CONTROL") else kill_with_shims(rig)
+        rig.start_worker("w")
+        need(batch.wait() != 14, "the sheet has not ended")
+        need(max(rig.starts().values()) == 1, "a job ran twice")
+        never_ran = ROWS - len(rig.starts())
+        slots = rig.job("worker", "status", "--dir", "w")["slots"]
+        need(never_ran <= slots, f"{never_ran} jobs ended without having run")
+        stop(rig)
+        until(lambda: Path("/proc/sysvipc/shm").read_text().count("\n") == 1, "the tables to go")
+
+
+main(globals())
