@@ -160,6 +160,11 @@ impl<D: Disk> Journal<D> {
         self.log.was_behind()
     }
 
+    /// While set, an entry is synced here before it is sent, so no power cut leaves this disk behind.
+    pub fn sync_first(&mut self, syncs_first: bool) {
+        self.log.syncs_first = syncs_first;
+    }
+
     /// Call it once all that follows from [`Self::was_behind`] is committed.
     pub fn forget_behind(&mut self) -> Result<()> {
         self.log.forget_behind()

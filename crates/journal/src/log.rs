@@ -63,6 +63,7 @@ pub(crate) struct Log<D> {
     last_release: u64,
     /// The last entry whose results, or those that it points at, are worth withholding from a witness.
     pub last_bulky: u64,
+    pub syncs_first: bool,
     pub memo: Memo,
     has_served: bool,
 }
@@ -106,6 +107,7 @@ impl<D: Disk> Log<D> {
             marks,
             marks_saved: true,
             dead_changed: false,
+            syncs_first: false,
             chain: best,
             staged: Chain::default(),
             segment_bytes: settings.segment_bytes.min(1 << 30),
@@ -156,6 +158,11 @@ impl<D: Disk> Log<D> {
 
     pub fn synced(&self) -> u64 {
         self.synced
+    }
+
+    /// The last entry that mirrors may be sent. A full disk holds back none.
+    pub fn sendable(&self) -> u64 {
+        if self.syncs_first && !self.stalled { self.synced } else { self.last().seq }
     }
 
     pub fn bytes(&self) -> u64 {

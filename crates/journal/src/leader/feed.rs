@@ -167,7 +167,7 @@ impl Feed {
         // One that is not fed just now keeps its window, or it could get a new one at will.
         self.followers.retain(|&address, _| peers.get(address).is_some());
         let Ok(up_since) = peers.link else { return Ok(()) };
-        let end = log.last().seq;
+        let (end, sendable) = (log.last().seq, log.sendable());
         for member in to {
             let Some(peer) = peers.get(member.address) else { continue };
             let held = peer.state.as_ref().map_or(0, |state| state.last.seq);
@@ -198,9 +198,10 @@ impl Feed {
             resting != Some(member.address) || follower.is_some_and(|it| it.next <= it.highest_held)
         }));
         let mut resent_to = BTreeMap::new();
-        while let Some((first, group)) = self.next_group(&to, (committed, end), quorum, peers) {
+        while let Some((first, group)) = self.next_group(&to, (committed, sendable), quorum, peers)
+        {
             let has_left = self.followers.values().any(|it| first <= it.highest_sent);
-            let seqs = first..=peers.unsent.last_that_fits().max(first);
+            let seqs = first..=peers.unsent.last_that_fits().clamp(first, sendable);
             if send(self, &group, seqs, false, peers)? > committed && has_left {
                 resent_to.extend(group.into_iter().map(|member| (member.address, member)));
             }

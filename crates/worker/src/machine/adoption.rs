@@ -74,6 +74,12 @@ impl<D: Disk> Worker<D> {
         !self.serving || !self.scheduler.is_empty()
     }
 
+    /// A disk that is behind its mirrors may be a clone's, so its next start would pause an instrument.
+    pub(super) fn guard_instruments(&mut self) {
+        let is_sole = |task| self.config.tasks.get(task).is_some_and(|it| it.slots == Some(1));
+        self.journal.sync_first(self.scheduler.started_tasks().any(is_sole));
+    }
+
     /// Each commit would show a fence too, so a busy worker sends no probe.
     pub(super) fn probe_for_fence(&mut self) {
         let due = self.now.tick + FENCE_PROBE;

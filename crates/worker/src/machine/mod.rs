@@ -310,6 +310,7 @@ impl<D: Disk> Worker<D> {
         self.lend_ended()?;
         self.advance_sources()?;
         self.start_jobs()?;
+        self.guard_instruments();
         self.remove_spilled()?;
         self.schedule_uploads();
         self.obey_policy();

@@ -154,6 +154,10 @@ impl Scheduler {
             && tick >= self.starts_from
     }
 
+    pub fn started_tasks(&self) -> impl Iterator<Item = &str> {
+        self.started_by_task.iter().filter(|(_, count)| *count > 0).map(|(task, _)| task)
+    }
+
     pub fn progress(&self, job: &JobId) -> Option<Progress> {
         let active = self.jobs.get(job)?;
         Some(match active.stage {
