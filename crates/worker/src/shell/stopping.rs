@@ -43,6 +43,9 @@ pub(super) enum Stopping {
 enum LastWord {
     Mirrored {
         is_recoverable: bool,
+        /// How many results nobody can collect, since its fleet has removed it.
+        #[serde(default)]
+        stranded: Option<usize>,
     },
     /// What the mirrors have not confirmed.
     Unproved(String),
@@ -50,7 +53,14 @@ enum LastWord {
 
 /// Stops the worker in `dir`, and succeeds only if its folder can then be thrown away.
 pub async fn retire(dir: &Path) -> Result<()> {
-    let (is_recoverable, folder) = (stop_with_proof(dir).await?, dir.display());
+    let ((is_recoverable, stranded), folder) = (stop_with_proof(dir).await?, dir.display());
+    if let Some(count) = stranded {
+        bail!(
+            "stopped, but its fleet has removed it, so nobody can collect its uncollected results \
+             (jobs: {count}). Keep {folder}, start the worker, save and remove those with \
+             `sealrun worker kept`, and repeat this"
+        );
+    }
     ensure!(
         is_recoverable,
         "stopped, but nobody could rebuild the worker from its mirrors. Keep {folder}, start the \
@@ -119,8 +129,8 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWor
     }
 }
 
-/// Returns whether somebody can rebuild the worker from its mirrors.
-async fn stop_with_proof(dir: &Path) -> Result<bool> {
+/// Returns whether somebody can rebuild the worker from its mirrors, and any stranded results' number.
+async fn stop_with_proof(dir: &Path) -> Result<(bool, Option<usize>)> {
     let (_, last_word) = stop_process(dir, true).await?;
     let mut unstored = Vec::new();
     for jobs in crate::kept::run_folders(dir)? {
@@ -137,7 +147,9 @@ async fn stop_with_proof(dir: &Path) -> Result<bool> {
         dir.display()
     );
     let why = match last_word {
-        Some(LastWord::Mirrored { is_recoverable }) => return Ok(is_recoverable),
+        Some(LastWord::Mirrored { is_recoverable, stranded }) => {
+            return Ok((is_recoverable, stranded));
+        }
         Some(LastWord::Unproved(what)) => format!("most of the mirrors have not confirmed {what}"),
         None => "the mirrors may lack results, and only a running worker can ask them".into(),
     };
@@ -189,7 +201,10 @@ impl Shell {
     /// Answers the stops that wait. No note is left, since it could be out of date when it is read.
     pub(super) async fn say_last_word(&mut self, connections: watch::Sender<()>) {
         let word = match self.worker.stop_verdict() {
-            Ok(()) => LastWord::Mirrored { is_recoverable: self.worker.status().recoverable },
+            Ok(()) => {
+                let status = self.worker.status();
+                LastWord::Mirrored { is_recoverable: status.recoverable, stranded: status.stranded }
+            }
             Err(what) => LastWord::Unproved(what.to_string()),
         };
         for (number, asker) in self.askers.drain() {
