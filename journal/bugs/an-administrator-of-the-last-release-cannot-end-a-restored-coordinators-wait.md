@@ -10,4 +10,6 @@
 
 **Cause.** Only `has_census_for(loss)` ends a loss, and an earlier client skips `Page::loss`, so none of its censuses has that number. By the code no lease is renewed either, so all jobs would stop after 72 hours.
 
-**Lead for the fix.** Have the host also count a census that it has itself ordered since the loss. At least name the upgrade in the wait's text, which the worker writes for jobs.
+**Considered, and not built.** The host cannot tell her new census from one that it has lost and is handed again. Its author orders a census, a
+call can be replayed, and a restore may take the clock back. Counting a lost one could run a forgotten worker's keys again. The wait's text now
+asks for the coordinator's release, where the worker writes it.

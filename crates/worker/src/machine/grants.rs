@@ -19,7 +19,7 @@ impl<D: Disk> Worker<D> {
         let (address, keys) = self.first_owner.clone();
         match self.state.owner.clone() {
             // A fleet's roster says what its administrators may run.
-            None if self.config.fleet.is_some() => self.make_owner(address)?,
+            None if self.config.fleet.is_some() => self.make_owner_by_office(address)?,
             None => {
                 self.allow(OWNER, address, Vec::new())?;
                 self.make_owner(address)?;
@@ -35,12 +35,25 @@ impl<D: Disk> Worker<D> {
     /// back, for their results and keys, but not the worker.
     pub(super) fn has_named_owner(&self) -> bool {
         let named = self.state.grant_named(OWNER).zip(self.state.owner.as_ref());
-        named.is_some_and(|(grant, owner)| grant.address == owner.address)
+        named.is_some_and(|(grant, owner)| {
+            grant.address == owner.address && owner.is_by_office.is_none()
+        })
     }
 
     pub(super) fn make_owner(&mut self, address: Address) -> Result {
-        if self.state.owner.as_ref().is_none_or(|owner| owner.address != address) {
-            self.record(Record::Owner(Owner { address, envelope: None }))?;
+        self.record_owner(address, None)
+    }
+
+    /// For as long as they administer the worker's fleet, whatever their name is here.
+    pub(super) fn make_owner_by_office(&mut self, address: Address) -> Result {
+        self.record_owner(address, Some(true))
+    }
+
+    fn record_owner(&mut self, address: Address, is_by_office: Option<bool>) -> Result {
+        let same = self.state.owner.as_ref().filter(|owner| owner.address == address);
+        if same.is_none_or(|owner| owner.is_by_office != is_by_office) {
+            let envelope = same.and_then(|owner| owner.envelope.clone());
+            self.record(Record::Owner(Owner { address, envelope, is_by_office }))?;
         }
         Ok(())
     }

@@ -197,6 +197,9 @@ pub struct Owner {
     /// The worker's keys, sealed to the owner, once the owner's public keys are known.
     #[cbor(n(1), with = "minicbor::bytes")]
     pub envelope: Option<Vec<u8>>,
+    /// They own it only as an administrator of its fleet. Never `Some(false)`.
+    #[n(2)]
+    pub is_by_office: Option<bool>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

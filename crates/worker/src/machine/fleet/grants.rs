@@ -240,7 +240,7 @@ impl<D: Disk> Worker<D> {
         }
         let admins = roster.present(Kind::Person).filter(|(_, address)| roster.is_admin(*address));
         match admins.max_by_key(|(person, _)| person.addresses().contains(&owner)) {
-            Some((_, address)) => self.make_owner(address),
+            Some((_, address)) => self.make_owner_by_office(address),
             None => Ok(()),
         }
     }
