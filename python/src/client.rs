@@ -228,10 +228,13 @@ impl Client {
                 ids.push(id);
             }
             let mut endings = client.endings(&ids).await?.unseen();
+            // Several requests may lead to one job.
+            let mut given = std::collections::HashSet::new();
             loop {
                 let left = client.time_left();
                 let (item, is_last) = match within(left, async { Ok(endings.next().await) }).await?
                 {
+                    Some(Some(Ok(job))) if !given.insert(job.job) => continue,
                     Some(Some(job)) => (Item::json(&job?), false),
                     Some(None) => return Ok(()),
                     None => (Item::json(&json!({ "remaining": endings.remaining() })), true),

@@ -20,7 +20,7 @@ use std::{
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 /// In the staging folder, where members are called by their numbers.
@@ -34,6 +34,9 @@ pub struct Staging {
     content: Hash,
     dir: PathBuf,
     root: Folder,
+    /// Before `stage`, so that it is dropped first.
+    #[cfg(unix)]
+    _unforked: sealrun_storage::os::Unforked,
     /// Locked.
     stage: Folder,
     /// For each member, whether it is already under its final name. It is then only compared.
@@ -65,6 +68,8 @@ impl Staging {
             content,
             dir: dir.into(),
             root,
+            #[cfg(unix)]
+            _unforked: stage.unforked(),
             stage,
             in_place: Vec::new(),
         };
@@ -138,7 +143,7 @@ impl Staging {
             self.partial(member, members[member].len == 0).at(self.path(member))?;
         }
         // A file system that refuses to set times still gets the files.
-        let _ = self.date(files.clone());
+        let _ = self.date();
         let links = new.iter().copied().filter(|&member| self.placement.is_link_file(member));
         for member in links.clone() {
             let (name, target) = (member.to_string(), self.placement.target(member));
@@ -211,18 +216,31 @@ impl Staging {
 
     /// Dates the partial files a microsecond apart, in their order in time, since tools distrust an
     /// index that is older than its data. The last gets the present time of the file system's clock.
-    fn date(&self, files: impl Iterator<Item = usize> + Clone) -> io::Result<()> {
-        let ranked = files.filter_map(|member| Some((member, self.manifest.detail(member)?.rank)));
-        let Some((last, last_rank @ 1..)) = ranked.clone().max_by_key(|&(_, rank)| rank) else {
+    /// Files that have their names already keep their times, and the earlier ones go before those.
+    fn date(&self) -> io::Result<()> {
+        let members = self.manifest.members().iter().enumerate();
+        let files = members.filter(|(at, it)| it.kind.is_file() && self.placement.is_saved(*at));
+        let rank = |(at, _)| Some((self.manifest.detail(at)?.rank, self.in_place[at], at));
+        let mut ranked = Vec::from_iter(files.filter_map(rank));
+        ranked.sort_unstable();
+        let new = ranked.iter().rfind(|(_, is_in_place, _)| !is_in_place);
+        let (Some(&(mut later_rank @ 1.., ..)), Some(&(.., new))) = (ranked.last(), new) else {
             return Ok(());
         };
-        let file = self.partial(last, false)?;
+        let file = self.partial(new, false)?;
         os::touch(&file)?;
-        let now = file.metadata()?.modified()?;
-        ranked.into_iter().try_for_each(|(member, rank)| {
-            let age = Duration::from_micros((last_rank - rank).into());
-            self.partial(member, false)?.set_modified(now - age)
-        })
+        let mut time = file.metadata()?.modified()?;
+        for (rank, is_in_place, member) in ranked.into_iter().rev() {
+            time -= Duration::from_micros((later_rank - rank).into());
+            later_rank = rank;
+            if is_in_place {
+                let found = self.root.read(self.placement.path(member))?;
+                time = time.min(found.metadata()?.modified()?.max(UNIX_EPOCH));
+            } else {
+                self.partial(member, false)?.set_modified(time)?;
+            }
+        }
+        Ok(())
     }
 
     /// After a failed write Linux goes on showing bytes that the disk lacks, and whoever was told of

@@ -155,6 +155,12 @@ pub enum Error {
     )]
     Incomplete(PathBuf),
     #[error(
+        "{0:?} is cut short, perhaps by a copy that did not finish. Before you synchronise this home, \
+         copy that file again from a machine or backup that has it whole. If none has, add `.cut` to \
+         its name, and run `sealrun repair` again"
+    )]
+    HalfCopied(PathBuf),
+    #[error(
         "the time ran out while another process had {0:?} locked. It may be suspended, as by Ctrl-Z: \
          let it go on or end it, and try again"
     )]
@@ -218,7 +224,7 @@ impl Error {
             Self::Lost(_) => "lost",
             Self::NotOurs(_) => "not_ours",
             Self::Contradiction(_) => "contradiction",
-            Self::Damaged { .. } | Self::Incomplete(_) => "damaged_outbox",
+            Self::Damaged { .. } | Self::Incomplete(_) | Self::HalfCopied(_) => "damaged_outbox",
             Self::Locked(_) | Self::Unsaved(_) => "home_locked",
             Self::NoLocks { .. } => "no_locks",
             Self::BadProof(_) => "bad_proof",

@@ -44,5 +44,5 @@ pub use proof::Proof;
 pub use sealrun_archive::Saved;
 pub use sealrun_link::LinkConfig;
 pub use sealrun_protocol::{Reader, history::Filter};
-pub use setup::{init, join, repair, rotate};
+pub use setup::{init, join, repair, rotate, working_token};
 pub use transfers::Progress;

@@ -8,6 +8,7 @@ use sealrun_protocol::{
 };
 use std::{path::Path, sync::Arc, time::Duration};
 
+const LOGIN_PATIENCE: Duration = Duration::from_secs(5);
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Creates a home as [`Home::create`] does, and tries to publish its public keys at the relay.
@@ -205,6 +206,24 @@ pub(crate) fn add_token(home: &Home, token: Option<&str>) -> Result<Home> {
     let mut relays = home.relays().clone();
     token.into_iter().for_each(|token| relays.add_token(token));
     if relays == *home.relays() { Ok(home.clone()) } else { Home::create(home.dir(), relays) }
+}
+
+/// For a ticket or a worker, which has room for one token: the home's first that the relay takes, or
+/// with no answer its first.
+pub async fn working_token(home: &Home) -> Option<String> {
+    let (relays, tokens) = (home.relays(), home.relays().tokens());
+    for token in tokens.iter().filter(|_| tokens.len() > 1) {
+        let (other_tokens, reload) = Default::default();
+        let alone =
+            LinkConfig { token: Some(token.clone()), other_tokens, reload, ..relays.clone() };
+        let link = Link::connect(alone, home.identity(), None, Lane::Control);
+        // A failure may be one node's alone, so only time ends the try.
+        let is_up = async { while !matches!(link.recv().await, LinkEvent::Up) {} };
+        if tokio::time::timeout(LOGIN_PATIENCE, is_up).await.is_ok() {
+            return Some(token.clone());
+        }
+    }
+    tokens.into_iter().next()
 }
 
 async fn is_unused(home: &Home) -> Result<bool> {

@@ -68,9 +68,6 @@ pub trait Folder: Send + Sync {
 pub trait OpenFile: Send {
     fn size(&self) -> io::Result<u64>;
 
-    /// Whether this is the file that has that path now.
-    fn is_at(&self, path: &Path) -> io::Result<bool>;
-
     /// What it adds is a hole, which takes no room.
     fn resize(&self, len: u64) -> io::Result<()>;
 
@@ -203,10 +200,6 @@ impl Folder for RealFolder {
 }
 
 impl OpenFile for File {
-    fn is_at(&self, path: &Path) -> io::Result<bool> {
-        Ok(same_file::Handle::from_file(self.try_clone()?)? == same_file::Handle::from_path(path)?)
-    }
-
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

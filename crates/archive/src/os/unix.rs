@@ -132,6 +132,11 @@ impl Folder {
         if is_removed { Err(TryLockError::WouldBlock) } else { locked }
     }
 
+    /// A forked child would otherwise keep its lock after this process had been killed.
+    pub fn unforked(&self) -> sealrun_storage::os::Unforked {
+        sealrun_storage::os::Unforked::new(&self.0)
+    }
+
     /// Dropping it would not do while a forked child has it open too.
     pub fn unlock(&mut self) {
         let _ = self.0.unlock();

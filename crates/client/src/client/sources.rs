@@ -180,7 +180,7 @@ impl Client {
         let worker = self.find_worker(&url.worker).await?;
         let id = match self.whole_id(worker, url).await {
             Some(id) => id,
-            None => self.resolve(&url.job_name()).await.map_err(|error| match error {
+            None => self.resolve_afresh(&url.job_name()).await.map_err(|error| match error {
                 Error::NoSuchKey(name) => Error::NoSourceKey(name),
                 other => other,
             })?,

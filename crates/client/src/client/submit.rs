@@ -16,7 +16,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId,
-    job::{Action, Params},
+    job::{Action, Blob, Params, Payload},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
     source::Source,
 };
@@ -24,12 +24,16 @@ use sealrun_storage::on_thread;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tokio::sync::oneshot;
 
 /// Sealing a medium input is mostly waiting for syncs, which the disk can share.
 const DRAFTS_AT_ONCE: usize = 4;
+
+/// Inputs, their [`Draft::plain_inputs`], and the file that was sealed or taken over for them.
+type Packed = (Payload, Option<[Hash; 2]>, Option<Spool>);
 
 /// A job to submit.
 #[derive(Clone, Debug, Default)]
@@ -315,24 +319,8 @@ impl Client {
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
         if let Some(first) = files.values().next().cloned() {
             let (inputs, bytes) = scan(files).await?;
-            let mut spare = None;
-            if bytes > MAX_INLINE_BYTES as u64 {
-                self.expect_transfer();
-                let unusable = self.unusable_inputs(draft.clone()).await?;
-                let (home, draft) = (self.home().clone(), draft.clone());
-                let earlier = self.transact(move |transaction| {
-                    spool::note_losses(transaction, &draft, &unusable)?;
-                    spool::take_spare(transaction, &home, &draft, bytes)
-                });
-                spare = earlier.await?;
-            }
-            let home = self.home().clone();
-            let packed = on_thread(move || {
-                let (payload, spool) = spool::pack(&home, &inputs, spare)?;
-                let plain = packing::plain(&inputs, &payload)?;
-                Ok::<_, Error>((payload, plain, spool))
-            });
-            let (payload, plain, sealed) = packed.await?;
+            let (payload, plain, sealed) = self.pack(&draft, inputs.into(), bytes).await?;
+            draft.borrows_inputs = payload.blob().is_some() && sealed.is_none();
             contents = plain.unwrap_or([payload.content(); 2]);
             if expected.is_some_and(|it| it != contents[0]) {
                 return Err(sealrun_archive::Error::Changed(first).into());
@@ -347,11 +335,58 @@ impl Client {
         Ok((draft, spool))
     }
 
-    async fn unusable_inputs(&self, draft: Draft) -> Result<Vec<BlobId>> {
-        let blobs = self.look(move |transaction| spool::awaited(transaction, &draft)).await?;
+    async fn pack(&self, draft: &Draft, inputs: Arc<Inputs>, bytes: u64) -> Result<Packed> {
+        let mut spare = None;
+        if bytes > MAX_INLINE_BYTES as u64 {
+            self.expect_transfer();
+            let own = draft.clone();
+            let awaited = self.look(move |transaction| spool::awaited(transaction, &own)).await?;
+            let unusable = self.unusable_inputs(awaited.clone()).await;
+            let (home, own) = (self.home().clone(), draft.clone());
+            let lost = unusable.clone();
+            let earlier = self.transact(move |transaction| {
+                spool::note_losses(transaction, &own, &lost)?;
+                spool::take_spare(transaction, &home, &own, bytes)
+            });
+            spare = earlier.await?;
+            for blob in awaited.into_iter().filter(|it| !unusable.contains(&it.id)) {
+                if let Some(packed) = self.borrow(draft, inputs.clone(), blob).await? {
+                    return Ok(packed);
+                }
+            }
+        }
+        let home = self.home().clone();
+        on_thread(move || {
+            let (payload, spool) = spool::pack(&home, &inputs, spare)?;
+            let plain = packing::plain(&inputs, &payload)?;
+            Ok((payload, plain, spool))
+        })
+        .await
+    }
+
+    /// A draft that only repeats a pending request needs no sealed copy of its own, and the home may
+    /// have no room for one.
+    async fn borrow(
+        &self,
+        draft: &Draft,
+        inputs: Arc<Inputs>,
+        blob: Blob,
+    ) -> Result<Option<Packed>> {
+        let compared = on_thread(move || {
+            let payload = packing::are_all_of(&inputs, &blob)?.then_some(Payload::Blob(blob));
+            payload.map(|it| Ok::<_, Error>((packing::plain(&inputs, &it)?, it))).transpose()
+        });
+        let Some((plain_inputs, payload)) = compared.await? else { return Ok(None) };
+        let inputs = Some(payload.clone());
+        let trial = Draft { inputs, plain_inputs, borrows_inputs: true, ..draft.clone() };
+        let is_repeat = self.transact(move |it| Ok(it.plan(vec![trial]).is_ok())).await?;
+        Ok(is_repeat.then_some((payload, plain_inputs, None)))
+    }
+
+    async fn unusable_inputs(&self, blobs: Vec<Blob>) -> Vec<BlobId> {
         let home = self.home().clone();
         let unusable = blobs.into_iter().filter(move |blob| spool::is_unusable(&home, blob));
-        Ok(on_thread(|| unusable.map(|blob| blob.id).collect()).await)
+        on_thread(|| unusable.map(|blob| blob.id).collect()).await
     }
 
     pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {

@@ -25,6 +25,8 @@ pub struct Draft {
     pub files: Vec<String>,
     pub key: Option<String>,
     pub inputs: Option<Payload>,
+    /// Those are an earlier request's, and are deleted with it. So the draft can only be a repeat.
+    pub borrows_inputs: bool,
     /// See [`Request::plain_inputs`].
     pub plain_inputs: Option<[Hash; 2]>,
     pub sources: Option<Vec<Source>>,
@@ -85,6 +87,8 @@ pub enum PlanError {
     Readers { job: JobId, why: String },
     #[error("the worker would refuse it, as it last described the task: {0}")]
     Misfit(String),
+    #[error("the pending request that it repeats has just been answered; submit it once more")]
+    JustAnswered,
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
     #[error(
@@ -111,7 +115,7 @@ impl PlanError {
         match self {
             Self::NoCard => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
-            Self::AlreadyOpen(_) => "already_open",
+            Self::AlreadyOpen(_) | Self::JustAnswered => "already_open",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
             Self::Elsewhere { .. } | Self::TwoWorkers(_) | Self::Misdirected { .. } => {
@@ -138,6 +142,7 @@ impl Draft {
             key,
             inputs,
             plain_inputs,
+            borrows_inputs: false,
             sources: None,
             readers,
             lifetime_ms,
@@ -176,7 +181,7 @@ impl Core {
         let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
-            let (again, intent, leave) = (draft.again, draft.intent, draft.leave);
+            let Draft { again, intent, leave, borrows_inputs, .. } = draft;
             let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
             let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
             let possible = (!again).then(|| self.possible_consumer(&draft, &spread)).flatten();
@@ -226,6 +231,9 @@ impl Core {
                 }
                 jobs.push(job);
                 continue;
+            }
+            if borrows_inputs {
+                return Err(fail(PlanError::JustAnswered));
             }
             if name.is_none() && !again {
                 if let Some(job) = self.book.repeated_by(work) {

@@ -4,7 +4,7 @@
 //! then brings this copy, from which the segment is made again. Whatever a tool does to the copy
 //! loses nothing, and it is never synced.
 
-use super::{Files, HEADER_BYTES, Header, Name, Outbox, Segment, manifest};
+use super::{Files, HEADER_BYTES, Header, Name, Outbox, Segment, manifest, name::Content};
 use crate::{Error, Result, error::At};
 use sealrun_storage::{
     folder::{Access::Cached, unless_missing},
@@ -62,6 +62,13 @@ pub fn tidy(dir: &Files) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The records that a segment's name promises, if its copy has them.
+pub fn records(dir: &Files, name: &Name, content: Content) -> Option<Vec<u8>> {
+    let copy = dir.child(FOLDER).read(&name.plain().to_string()).ok()?;
+    let records = copy.get(HEADER_BYTES as usize..content.len as usize)?;
+    (Content::EMPTY.extended(records) == content).then(|| records.into())
 }
 
 pub fn remove(dir: &Files, name: &Name) {

@@ -4,6 +4,7 @@ use super::{
     Files, HEADER_BYTES, Header, Name, Segment, Writer, copies, index,
     locks::{Locks, Standby},
     manifest, missing, newest,
+    segment::is_abridged,
 };
 use crate::{Error, Result, error::At};
 use sealrun_protocol::Hash;
@@ -21,6 +22,7 @@ pub fn repair(dir: Arc<dyn Folder>) -> Result<u64> {
     let (locks, standby) = (Locks::open(dir, writer, false)?, Standby::open(dir, writer)?);
     locks.take(&standby, true)?;
     copies::restore(dir)?;
+    dir.segments()?.iter().try_for_each(|name| complete(dir, name, writer))?;
     for (name, lost) in missing::missing(dir, writer)? {
         Segment::create(dir, &repaired(&name, &[]), &[])?;
         all_lost += lost;
@@ -58,6 +60,27 @@ pub fn repair(dir: Arc<dyn Folder>) -> Result<u64> {
         }
     }
     Ok(all_lost)
+}
+
+/// A file that is shorter than its name says may be half copied. If another machine wrote it, a
+/// synchroniser would pass its deletion on to the whole one.
+fn complete(dir: &Files, name: &Name, writer: Writer) -> Result<()> {
+    let segment = Segment::open(dir, name)?;
+    let size = segment.file.size().at(&segment.path)?;
+    let Some(content) = segment.content.filter(|it| size < it.len) else { return Ok(()) };
+    if is_abridged(&segment.bytes(0..size.min(HEADER_BYTES))?)
+        && segment.header().ok().is_none_or(|it| it.synced <= size)
+    {
+        return Ok(());
+    }
+    // Windows may refuse to replace a file that is open.
+    let Segment { path, file, .. } = segment;
+    drop(file);
+    match copies::records(dir, name, content) {
+        Some(records) => Segment::create_from(dir, name, records),
+        None if name.is_by(writer) => Ok(()),
+        None => Err(Error::HalfCopied(path)),
+    }
 }
 
 /// Under its old name, it could replace a sound copy on another machine.

@@ -35,11 +35,16 @@ pub fn pack(inputs: &Inputs, spool: &Path) -> Result<Payload, Error> {
     inputs.check_unchanged().map(|()| payload)
 }
 
-/// Whether `blob` holds just these inputs, and `spool` still holds all of `blob`. Blocks.
-pub fn are_in(inputs: &Inputs, blob: &Blob, spool: &Path) -> Result<bool, Error> {
+/// Whether `blob` holds just these inputs. Blocks.
+pub fn are_all_of(inputs: &Inputs, blob: &Blob) -> Result<bool, Error> {
     let layout = inputs.layout(Keep::All)?;
     let is_same = layout.manifest.len() == blob.len && hashes(&layout, &[])? == blob.chunks;
-    inputs.check_unchanged()?;
+    inputs.check_unchanged().map(|()| is_same)
+}
+
+/// Whether `blob` holds just these inputs, and `spool` still holds all of `blob`. Blocks.
+pub fn are_in(inputs: &Inputs, blob: &Blob, spool: &Path) -> Result<bool, Error> {
+    let is_same = are_all_of(inputs, blob)?;
     let Some(file) = PieceFile::open(spool, blob.id).ok().filter(|_| is_same) else {
         return Ok(false);
     };

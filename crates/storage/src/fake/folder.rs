@@ -302,10 +302,6 @@ impl FakeFile {
 }
 
 impl OpenFile for FakeFile {
-    fn is_at(&self, path: &Path) -> io::Result<bool> {
-        Ok(self.0.state().tree.find(path)? == self.1)
-    }
-
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.state().tree.files.get(&self.1).ok_or(ErrorKind::NotFound)?.len)
     }

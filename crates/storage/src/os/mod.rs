@@ -10,7 +10,9 @@ cfg_select! {
         pub use windows::*;
     }
     _ => {
+        mod unforked;
         mod unix;
+        pub use unforked::Unforked;
         pub use unix::*;
     }
 }
