@@ -46,7 +46,9 @@ impl Client {
     fn new(py: Python<'_>, home: Option<PathBuf>) -> PyResult<Self> {
         let home = home.map_or_else(Home::default_dir, Ok).map_err(failure)?;
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let client = py.detach(|| runtime.block_on(rust::Client::open(&home))).map_err(failure)?;
+        let options = rust::Options { says_given: true, ..Default::default() };
+        let open = || runtime.block_on(rust::Client::open_with(Home::open(&home)?, options));
+        let client = py.detach(open).map_err(failure)?;
         Ok(Self { open: Mutex::new(Some((client, runtime))), process: process::id() })
     }
 
@@ -94,7 +96,7 @@ impl Client {
                     (false, false) => return client.accepted(id).await,
                     (false, true) => {}
                 }
-                client.wait_unseen(id).await
+                client.wait(id).await
             };
             reach(&client, id, goal).await
         })
@@ -134,21 +136,25 @@ impl Client {
     }
 
     fn status(&self, job: String) -> PyResult<Call> {
-        self.call(|client| async move { client.status(client.resolve(&job).await?).await })
+        self.call(|client| async move {
+            let job = client.status(client.resolve(&job).await?).await;
+            job.inspect(|job| client.given(job, rust::Given::End))
+        })
     }
 
     /// Gives null if time runs out before the job is found.
     fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let Some(id) = find(&client, &job).await? else { return Ok(None) };
-            reach(&client, id, client.wait_unseen(id)).await.map(Some)
+            reach(&client, id, client.wait(id)).await.map(Some)
         })
     }
 
     fn cancel(&self, job: String, leave: bool, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let id = client.cancel(&job).await?;
-            reach(&client, id, client.cancelled(id, leave)).await
+            let job = reach(&client, id, client.cancelled(id, leave)).await;
+            job.inspect(|job| client.given(job, rust::Given::Output))
         })
     }
 
@@ -180,7 +186,11 @@ impl Client {
     }
 
     fn jobs(&self, limit: usize) -> PyResult<Call> {
-        self.call(|client| async move { client.jobs(limit).await })
+        self.call(|client| async move {
+            let jobs = client.jobs(limit).await?;
+            jobs.iter().for_each(|job| client.given(job, rust::Given::End));
+            Ok(jobs)
+        })
     }
 
     fn history(
@@ -205,7 +215,9 @@ impl Client {
 
     fn fetch(&self, job: String, dir: PathBuf) -> PyResult<Call> {
         self.call(|client| async move {
-            let saved = client.fetch(client.resolve_afresh(&job).await?, &dir, |_| {}).await?;
+            let id = client.resolve_afresh(&job).await?;
+            let saved = client.fetch(id, &dir, |_| {}).await?;
+            client.job(id).await.iter().for_each(|job| client.given(job, rust::Given::Files));
             let renamed = saved.renamed.into_iter().map(|it| (it.path, it.saved_as));
             Ok((
                 Vec::from_iter(saved.files.into_iter().map(|file| file.path)),
@@ -227,7 +239,7 @@ impl Client {
                 };
                 ids.push(id);
             }
-            let mut endings = client.endings(&ids).await?.unseen();
+            let mut endings = client.endings(&ids).await?;
             // Several requests may lead to one job.
             let mut given = std::collections::HashSet::new();
             loop {

@@ -67,21 +67,6 @@ impl Inputs {
         format!("{param}/{}", own_name(path))
     }
 
-    /// Fails if saving a result in `out` would change the input at `path`.
-    pub fn check_outside(out: &Path, path: &Path) -> Result<(), Error> {
-        if !path.is_dir() {
-            return Ok(());
-        }
-        let (input, whole) = (path.canonicalize().at(path)?, std::path::absolute(out).at(out)?);
-        match whole.ancestors().find_map(|it| it.canonicalize().ok()) {
-            Some(made_in) if made_in.starts_with(input) => Err(Error::Inputs(format!(
-                "the result would be saved in {out:?}, inside the input {path:?}, so a repeat of \
-                 this command would be other work; save it outside"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
     /// The length of their archive.
     pub fn bytes(&self) -> Result<u64, Error> {
         Ok(self.layout(Keep::All)?.manifest.len())

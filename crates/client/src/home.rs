@@ -74,7 +74,9 @@ impl Home {
         create_private_dir(dir).at(dir)?;
         let _lock = lock(dir)?;
         RelaysFile::write(dir, relays)?;
-        create_identity(&dir.join(IDENTITY))?;
+        if read_identity(&dir.join(IDENTITY))?.is_none() {
+            new_identity(&dir.join(IDENTITY))?;
+        }
         Self::open(dir)
     }
 
@@ -161,20 +163,31 @@ impl Home {
     }
 
     pub(crate) fn is_rotating(&self) -> bool {
-        self.dir.join(NEXT_IDENTITY).exists()
+        !matches!(self.next_identity(), Ok(None))
+    }
+
+    /// A synchroniser or a restore can bring back the file of a rotation that is over.
+    fn next_identity(&self) -> Result<Option<Identity>> {
+        let is_used = |key: Address| key == self.address() || self.retired(key).exists();
+        Ok(read_identity(&self.dir.join(NEXT_IDENTITY))?.filter(|it| !is_used(it.address())))
+    }
+
+    fn retired(&self, key: Address) -> PathBuf {
+        self.dir.join(format!("{IDENTITY}.{key}"))
     }
 
     /// This home under the identity that a rotation moves to. It is durable before anyone sees it.
     pub(crate) fn with_next_identity(&self) -> Result<Self> {
         let _lock = self.lock()?;
-        let identity = Arc::new(create_identity(&self.dir.join(NEXT_IDENTITY))?);
+        let new = || new_identity(&self.dir.join(NEXT_IDENTITY));
+        let identity = Arc::new(self.next_identity()?.map_or_else(new, Ok)?);
         Ok(Self { identity, ..self.clone() })
     }
 
     /// Ends a rotation. The old key is kept, since a worker's backup may still be sealed to it.
     pub(crate) fn adopt_next_identity(&self) -> Result<()> {
         let _lock = self.lock()?;
-        let retired = self.dir.join(format!("{IDENTITY}.{}", self.address()));
+        let retired = self.retired(self.address());
         replace_file(&retired, self.identity.to_text().as_bytes()).at(&retired)?;
         os::rename(&self.dir.join(NEXT_IDENTITY), &self.dir.join(IDENTITY)).at(&self.dir)?;
         sync_dir(&self.dir).at(&self.dir)
@@ -187,10 +200,7 @@ pub(crate) fn lock(dir: &Path) -> Result<File> {
     os::lock(&handle).map(|()| handle).locking(dir)
 }
 
-fn create_identity(path: &Path) -> Result<Identity> {
-    if let Some(identity) = read_identity(path)? {
-        return Ok(identity);
-    }
+fn new_identity(path: &Path) -> Result<Identity> {
     let identity = Identity::generate(&mut Rng::system());
     replace_file(path, identity.to_text().as_bytes()).at(path)?;
     Ok(identity)

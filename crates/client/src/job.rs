@@ -84,6 +84,9 @@ pub struct Job {
     #[serde(skip)]
     pub was_accepted: bool,
     pub cancel_requested: bool,
+    /// See [`Entry::is_withdrawn`].
+    #[serde(skip)]
+    pub is_withdrawn: bool,
     pub upload: Option<Upload>,
     pub submitted_at: Option<Time>,
     /// For a pending request: the worker will not accept it after this. It may have already.
@@ -208,6 +211,7 @@ impl Job {
             is_missing: entry.hint == Some(Hint::Missing),
             was_accepted: entry.receipt.is_some() && !entry.is_receipt_new,
             cancel_requested: entry.cancel,
+            is_withdrawn: entry.is_withdrawn(),
             cancel_left: entry.is_cancel_left() && entry.is_open(),
             deleted: entry.deleted,
             lost: entry.is_lost(),

@@ -36,11 +36,6 @@ pub fn is_left(job: &Job) -> bool {
     }
 }
 
-/// Whether its user cancelled it, and the worker refused it instead.
-pub fn is_withdrawn(job: &Job) -> bool {
-    job.state == JobState::Refused && job.cancel_requested && job.task.is_some()
-}
-
 /// Whether the reagent may have been used. "Never will" is the permission to use it elsewhere.
 pub fn started(job: &Job) -> String {
     if let Some(other) = &job.other_worker {
@@ -99,7 +94,7 @@ pub fn next_step(job: &Job) -> Option<String> {
         JobState::Accepted | JobState::Running => {
             format!("it carries on without you; `sealrun wait {id}` collects it")
         }
-        JobState::Refused if is_withdrawn(job) && job.key.is_some() => {
+        JobState::Refused if job.is_withdrawn && job.key.is_some() => {
             "you cancelled it, so a repeat does not send it again; to run it after all, add --again".into()
         }
         JobState::Refused if job.reason == Some(Reason::Expired) => {

@@ -99,11 +99,12 @@ impl Client {
     /// for, the same work may be submitted anew. See [`Options::says_given`](super::Options::says_given).
     pub fn given(&self, job: &Job, given: Given) {
         if job.state.is_over() && job.key.is_none() {
-            self.note_given(job.job, given);
+            // Nothing more can be given of a result whose time is over.
+            self.note_given(job.job, if job.expired { Given::Files } else { given });
         }
     }
 
-    /// The user has been given an end from [`Updates::unseen`](super::Updates::unseen).
+    /// The user has been given what a wait returns. See [`Client::given`].
     pub fn seen(&self, job: JobId) {
         self.note_given(job, Given::Output);
     }

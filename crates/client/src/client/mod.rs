@@ -7,6 +7,7 @@ mod driver;
 mod fleet;
 mod head_start;
 mod history;
+mod input_folders;
 mod jobs;
 mod keys;
 mod left;
@@ -89,6 +90,7 @@ struct Shared {
     link_news: Notify,
     transfers: Transfers,
     synced_names: Arc<SyncedNames>,
+    input_folders: input_folders::InputFolders,
 }
 
 impl Client {
@@ -140,6 +142,7 @@ impl Client {
                 link: OnceLock::new(),
                 link_news: Notify::new(),
                 synced_names: Arc::default(),
+                input_folders: Default::default(),
             }),
             deadline,
         );

@@ -58,7 +58,11 @@ impl Client {
         dir: &Path,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
-        match self.result(job).await? {
+        let result = self.result(job).await?;
+        if let Some(result) = result.as_ref().filter(|_| self.0.input_folders.any_in(dir)) {
+            self.0.input_folders.check(dir, &self.file_names(job, result).await?)?;
+        }
+        match result {
             Some(Payload::Blob(blob)) => self.download(job, &blob, dir, progress).await,
             Some(Payload::Inline(bytes)) => {
                 let dir = dir.to_owned();
@@ -67,6 +71,17 @@ impl Client {
             None if job.outcome_digest.is_some() => Ok(Saved::default()),
             None => Err(Error::NoResult(job.job)),
         }
+    }
+
+    async fn file_names(&self, job: &Job, result: &Payload) -> Result<Vec<String>> {
+        let mut job = job.clone();
+        if let Some(blob) = result.blob() {
+            match self.0.transfers.summary(blob, None, &self.sources(&job), 0).await {
+                Ok(all) => job.show_output([None; 2], &all.files),
+                Err(error) => return Err(self.why_unreadable(&job, error).await),
+            }
+        }
+        Ok(job.files)
     }
 
     /// A result that this home has fetched before, if `dir` still holds all of it.

@@ -410,7 +410,7 @@ impl Client {
                 continue;
             }
             let path = dir.as_deref().unwrap_or(Path::new("")).join(&*value);
-            out.iter().try_for_each(|out| Inputs::check_outside(out, &path))?;
+            out.iter().try_for_each(|out| self.0.input_folders.add(&path, out))?;
             *value = Inputs::value(&name, &path);
             files.insert(name, path);
         }

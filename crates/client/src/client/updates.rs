@@ -19,8 +19,6 @@ const LISTINGS_AT_ONCE: usize = 32;
 pub struct Updates {
     client: Client,
     goal: Goal,
-    /// Whether an end that is given counts as seen by the user.
-    is_seen: bool,
     /// With the fingerprint of the last view that was passed on.
     remaining: HashMap<JobId, Option<u64>>,
     /// A job gets a few notices in its life, and one each time that it is asked about.
@@ -97,11 +95,6 @@ impl Client {
         self.reach(id, Goal::Described).await
     }
 
-    /// Like [`Client::wait`], but see [`Updates::unseen`].
-    pub async fn wait_unseen(&self, id: JobId) -> Result<Job> {
-        self.endings(&[id]).await?.unseen().next().await.expect("one job is followed")
-    }
-
     /// Gives each job once, as it ends.
     pub async fn endings(&self, ids: &[JobId]) -> Result<Updates> {
         self.follow(ids, Goal::Described).await
@@ -155,7 +148,6 @@ impl Client {
         let updates = Updates {
             client: self.clone(),
             goal,
-            is_seen: !self.0.options.says_given,
             remaining,
             changed,
             finished: Vec::new(),
@@ -194,17 +186,11 @@ impl Client {
 }
 
 impl Updates {
-    /// For a caller who reads ahead of its user, and calls [`Client::seen`] for each end that it passes on.
-    pub fn unseen(mut self) -> Self {
-        self.is_seen = false;
-        self
-    }
-
     /// Dropping the call loses nothing.
     pub async fn next(&mut self) -> Option<Result<Job>> {
         let next = self.next_view().await?;
         match (&next, self.goal) {
-            (Ok(job), Goal::Outcome | Goal::Described) if self.is_seen => {
+            (Ok(job), Goal::Outcome | Goal::Described) if !self.client.0.options.says_given => {
                 self.client.given(job, Given::Output);
             }
             // Until it is passed on, a repeated command is most likely meant to try that again.

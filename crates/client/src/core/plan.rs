@@ -196,11 +196,10 @@ impl Core {
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
-                let withdrawn = || (!again).then(|| self.withdrawn(&request))?;
                 let known = || {
                     self.named(name, keyed, again)
                         .or_else(|| self.respelt(&request))
-                        .or_else(withdrawn)
+                        .or_else(|| self.withdrawn(&request, name, again))
                 };
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
@@ -291,7 +290,7 @@ impl Core {
     }
 
     /// The job that a key or an intent already stands for. One that was turned away never ran, and
-    /// gives way unless its user had cancelled it.
+    /// gives way unless it is [withdrawn](Self::withdrawn).
     fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
         let jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
         let is_own = |entry: &Entry| entry.request.as_ref().is_none_or(|it| self.is_own(&it.0));
@@ -300,17 +299,18 @@ impl Core {
             // One that was only read here may be a colleague's.
             false => !(keyed && again) && (entry.made_ms.is_some() || is_own(entry)),
         };
-        let age = |(_, entry): &(JobId, &Entry)| self.book.age_rank(entry);
-        let newest = || self.book.tagged(name).filter(serves).max_by_key(age);
-        let withdrawn = || newest().filter(|(_, entry)| !keyed && entry.is_withdrawn());
-        jobs.filter(serves).max_by_key(age).or_else(withdrawn).map(|(job, _)| job)
+        jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
     }
 
-    /// The cancelled request that stands for this key and work, although it was refused.
-    fn withdrawn(&self, request: &Request) -> Option<JobId> {
+    /// The cancelled request that stands for this intent, or this key and work, although it was refused.
+    fn withdrawn(&self, request: &Request, name: Hash, again: bool) -> Option<JobId> {
+        let Some(key) = &request.key else {
+            let newest = self.book.tagged(name).max_by_key(|(_, entry)| self.book.age_rank(entry));
+            return newest.filter(|(_, entry)| entry.is_withdrawn()).map(|(job, _)| job);
+        };
         let is_same =
             |(own, _): &(Request, _)| self.book.meaning(own) == self.book.meaning(request);
-        let jobs = self.key_jobs(request.worker, request.key.as_ref()?);
+        let jobs = (!again).then(|| self.key_jobs(request.worker, key))?;
         jobs.withdrawn().find(|(_, it)| it.request.as_ref().is_some_and(is_same)).map(|it| it.0)
     }
 

@@ -3,7 +3,7 @@
 //! That the home has the outcome is not enough: it may have come after the caller had given up, or
 //! before a download that broke.
 
-use super::{Book, Core, Entry, Fact, Hint, Record, work_tag};
+use super::{Book, Core, Entry, Fact, Record, work_tag};
 use sealrun_protocol::{Hash, JobId, job::Verdict};
 
 /// How much of a job has reached its user. Each stands in for those before it.
@@ -80,7 +80,7 @@ impl Entry {
 
     fn has_result(&self) -> bool {
         let is_inline = self.last_word.as_ref().is_some_and(|said| said.inline_bytes > 0);
-        let is_gone = self.deleted || self.dropped.is_some() || self.hint == Some(Hint::Missing);
+        let is_gone = self.deleted || self.dropped.is_some();
         (is_inline || self.blob().is_some()) && !is_gone
     }
 

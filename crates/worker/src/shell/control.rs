@@ -12,6 +12,7 @@ use sealrun_protocol::{Hash, Identity};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::{
+    collections::HashSet,
     fs::{self, File},
     os::fd::AsRawFd,
     path::{Path, PathBuf},
@@ -73,6 +74,9 @@ pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
         rows.append(part["rows"].as_array_mut().context("malformed export")?);
         next = part["next"].as_u64();
     }
+    // Compaction may have moved a job that was listed already into a later part.
+    let mut listed = HashSet::new();
+    rows.retain(|row| listed.insert(row["job"].to_string()));
     Ok(rows.into())
 }
 

@@ -244,8 +244,8 @@ impl<'a> Report<'a> {
             && (job.state != JobState::Pending || describe::is_left(&job) && !job.cancel_requested);
         self.handed_over |= is_handed_over;
         self.open |= !job.state.is_over() && !is_handed_over;
-        self.withdrawn |= describe::is_withdrawn(&job);
-        self.expired |= job.reason == Some(Reason::Expired) && !describe::is_withdrawn(&job);
+        self.withdrawn |= job.is_withdrawn;
+        self.expired |= job.reason == Some(Reason::Expired) && !job.is_withdrawn;
         self.worst = self.worst.max(if is_handed_over { 0 } else { job.state.exit_code() });
         rows.into_iter().try_for_each(|index| {
             self.count(index, Some(job.job), &mut line);

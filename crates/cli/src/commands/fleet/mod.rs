@@ -84,7 +84,7 @@ impl Admin<'_> {
             Command::Enrol { name, ttl } => {
                 let ticket = self.edit(|edit| edit.enrol(&name, ms(ttl))).await?;
                 self.note_coordinator(&name);
-                self.print_ticket(ticket, ttl, ("ticket", "worker init --dir DIR --fleet"))
+                self.print_ticket(ticket, ttl, ("ticket", "worker init --dir DIR --fleet")).await
             }
             Command::Invite { person, groups, lasts, replace, ttl } => {
                 let terms = Terms { groups, expires_ms: expiry(lasts), ttl_ms: ms(ttl), replace };
@@ -98,7 +98,7 @@ impl Admin<'_> {
                     output::note(suspension(&person));
                 }
                 self.takes_away |= replace;
-                self.print_ticket(ticket, ttl, ("invitation", "join"))
+                self.print_ticket(ticket, ttl, ("invitation", "join")).await
             }
             Command::Revoke { person, patience } => {
                 let done = format!("revoked {person}; jobs that are running carry on");
@@ -230,14 +230,15 @@ impl Admin<'_> {
         Ok(ids.remove(0))
     }
 
-    fn print_ticket(
+    async fn print_ticket(
         &self,
         ticket: Ticket,
         ttl: Duration,
         (what, command): (&str, &str),
     ) -> Result<ExitCode> {
         let link = self.client.home().relays();
-        let ticket = Ticket { relays: link.relays.clone(), token: link.token.clone(), ..ticket };
+        let token = sealrun_client::working_token(self.client.home()).await;
+        let ticket = Ticket { relays: link.relays.clone(), token, ..ticket };
         output::note(format_args!(
             "send this privately: the first to give it to `sealrun {command}` within {} gets in",
             humantime::format_duration(ttl)
