@@ -39,7 +39,9 @@ pub fn run_folder_of(dir: &Path) -> io::Result<PathBuf> {
 pub fn run_folders_of(dir: &Path, worker: Option<Address>) -> io::Result<Vec<PathBuf>> {
     let mut all = vec![run_folder_of(dir)?];
     let beside = worker.map(|it| found_beside(&dir.canonicalize()?, it)).transpose()?;
-    for found in [dir.join(INSIDE)].into_iter().chain(beside.into_iter().flatten()) {
+    // It stays in use while tasks run there, even if a copy of it was taken along.
+    let named = Some(named_by(dir)?).filter(|it| worker.is_some() && worker_of(it) == worker);
+    for found in [dir.join(INSIDE)].into_iter().chain(named).chain(beside.into_iter().flatten()) {
         if !all.iter().any(|it| is_same(it, &found)) && !serves_another(&found, dir)? {
             all.push(found);
         }
@@ -156,13 +158,19 @@ fn has_brought(to: &Path, from: &Path) -> bool {
 }
 
 /// A restore can make a worker lose track of a run folder, which then lies beside it under a former
-/// name. One in which shims work is left to adoption, which finds it through them.
+/// name. One in which shims work is left to adoption, which also needs its name in case they leave first.
 fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::Result<()> {
     for found in found_beside(dir, worker)? {
         let mode = mode_for(&found, dir)?;
         let may_copy =
             if found.parent() == dir.parent() { may_copy } else { !has_brought(to, &found) };
-        if !is_same(&found, to) && (may_copy || mode == Mode::Move) && shims_in(&found)? == 0 {
+        if is_same(&found, to) {
+            continue;
+        } else if shims_in(&found)? > 0 {
+            if mode == Mode::Move && folders::make_dir(to).is_ok() {
+                Folders::at(to.into()).note(NAMES, found.as_os_str().as_bytes());
+            }
+        } else if may_copy || mode == Mode::Move {
             import(&found, to, mode, false).map_err(|error| {
                 io::Error::other(format!("{}, or move it away", cannot_take(&found, error)))
             })?;

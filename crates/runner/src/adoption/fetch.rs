@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
@@ -22,6 +22,9 @@ use crate::{SupervisorId, os};
 
 /// How often a full or failing disk is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Two supervisors may share a folder, and their copies of one job would share a draft.
+static COPYING: Mutex<()> = Mutex::new(());
 
 pub struct OtherFolder {
     supervisor: SupervisorId,
@@ -94,10 +97,12 @@ impl OtherFolder {
         let (source, to, jobs) = (self.source.clone(), to.clone(), jobs.to_vec());
         self.copying = Some(thread::Builder::new().spawn(move || {
             let transfer = Transfer { from: &source.0, to: &to, mode: Mode::Copy };
+            let turn = COPYING.lock();
             let copied = match &next {
                 Fetched::Handover(name) => copy_handover(&transfer, name, &jobs),
                 Fetched::AllButSlots(_) => copy_unfinished(&transfer, &jobs),
             };
+            drop(turn);
             copied.inspect_err(|_| thread::sleep(RETRY_AFTER)).map(|()| next)
         })?);
         Ok(false)

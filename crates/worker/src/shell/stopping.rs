@@ -89,8 +89,10 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
         return stop_with_proof(dir).await.map(drop);
     }
     let (_lock, _) = stop_process(dir, false).await?;
-    let jobs = sealrun_runner::run_folder_of(dir)?;
-    if tasks == RunningTasks::Kill {
+    if tasks == RunningTasks::Leave {
+        return Ok(());
+    }
+    for jobs in crate::kept::run_folders(dir)? {
         let killed = on_thread(move || sealrun_runner::interrupt_tasks_in(&jobs)).await;
         let jobs = killed.context("cannot kill the tasks")?;
         if jobs > 0 {

@@ -193,10 +193,15 @@ impl Watch<'_> {
                 Some(self.look_at),
                 Some(self.check_at),
             ];
-            let next = timers.into_iter().flatten().min();
+            let (next, held_since) =
+                (timers.into_iter().flatten().min(), self.disk_failing.then(Instant::now));
             if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) && self.reap()
             {
                 return;
+            }
+            // The shim itself may be holding the task up, by leaving its pipes unread.
+            if let (Some(since), Some((at, End::TimedOut))) = (held_since, &mut self.term_at) {
+                *at = at.checked_add(since.elapsed()).unwrap_or(*at);
             }
             self.handle_timers(Instant::now());
         }
