@@ -27,7 +27,8 @@ pub async fn recover(
     );
     let identity = client.worker_keys(worker, mirrors.clone()).await?;
     setup::save_identity(dir, &identity, (owner.address(), Some(owner.public().clone())))?;
-    let LinkConfig { relays, token, ca, proxy, .. } = link;
+    let LinkConfig { relays, ca, proxy, .. } = link;
+    let token = sealrun_client::working_token(client.home()).await;
     // It starts no task, and the machine may have no sandbox.
     let config = Config { relays, token, ca, proxy, mirrors, sandbox: false, ..Config::default() };
     match run_locked(dir, config.clone(), None).await {
