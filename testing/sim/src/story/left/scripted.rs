@@ -258,7 +258,11 @@ fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
 /// A home that has only found the job, as by its ID, cannot repeat the request in its cancel.
 #[test]
 fn a_left_cancel_by_id_stops_a_left_job_that_is_read_after_it() -> Told {
-    let (mut story, _) = begin(1, 3)?;
+    (1..9).try_for_each(|seed| [1, 3].into_iter().try_for_each(|nodes| cancel_by_id(seed, nodes)))
+}
+
+fn cancel_by_id(seed: u64, nodes: usize) -> Told {
+    let (mut story, _) = begin(seed, nodes)?;
     let job = story.leave_one(0)?;
     story.world.switch_off(Who::Client(0));
     let found = Record::Job(job, Fact::Found(story.world.worker.address(), None));
