@@ -12,4 +12,7 @@ and only a start asked the mirrors. The options were reasoned, and the last was 
 | **Wait for 30 s, and then catch up** | Chosen. Nothing runs that either side calls expired, and a lasting disagreement ends as a restart would end it. |
 
 A client's own clock that steps ahead can still stretch a deadline. It looks just like a machine that was paused, whose requests would otherwise
-be born expired.
+be born expired. So only the first 5 minutes of such a step are taken off.
+
+A sole mirror was at first believed for only 15 minutes, to keep one wrong node from expiring requests. That ran expired ones after a night's pause.
+Waiting without catching up would stop all work under a wrong node, so a running worker now believes it. A start still does not.

@@ -1,17 +1,13 @@
-# A request runs after its `--ttl`, and after `status` has shown its deadline as past, if the laptop's clock stepped forward since it last met the worker
+# A laptop's clock that steps forward lets a request outlive its `--ttl`
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/known/a-laptop-clock-that-gains-runs-an-expired-request.py` shows it.
+**Found by** a model that tested the known bugs.
 
-**What a user does.** A laptop meets a worker, which is then switched off. The laptop's clock steps 4 minutes forward, which is within the brief's skew.
-Alice submits a reagent with `--ttl 10s`, left or pending. The worker returns over 20 s later.
+**How it showed.** After a step of 4 minutes, a request with `--ttl 10s` started over 20 s later.
 
-**What they see.** Before that, `status` says "may be accepted until … (11 seconds ago)". The reagent then starts all the same, and succeeds.
-(`status` does still say not to run the work elsewhere.) By the code, the lateness equals the step, which is hours if a clock in the wrong time zone is put right.
+**Cause.** The step passed for the saved card's age. The time since boot shows it, but also shows a virtual machine's pause, so it counted only as far as the clock had been slow.
 
-**How often.** 3 of 3 for both kinds. With a steady clock (the control), both are refused as expired, 2 of 2.
+**Fix.** It counts for 5 minutes more, which is the skew that must be tolerated.
 
-**The cause.** `Core::date` (crates/client/src/core/plan.rs) adds the wall time since the saved card to the card's time, so the step goes into the signed deadline.
-The deadline that is shown is by the laptop's own clock, and hides that.
+**Cost.** After a virtual machine's pause, a request to a worker that is off lasts up to 5 minutes less. A larger step, one across a reboot, or one outside Linux still stretches a deadline.
 
-**A lead for the fix.** Save the relay's or the mirrors' time with each card, and take the lesser of the two ages. At least, withdraw and date again an unsent
-request once a fresh card shows that its deadline is too far.
+**Test.** `testing/regressions/known/a-laptop-clock-that-gains-runs-an-expired-request.py`.

@@ -29,6 +29,8 @@ pub const MAX_SIGNED_BATCH: usize = 256;
 
 pub const DEFAULT_LIFETIME_MS: u64 = 3600 * 1000;
 pub const MAX_LIFETIME_MS: u64 = 7 * DAY_MS;
+/// A request expires on time although a clock is wrong by this much, or steps by it.
+pub const MAX_SKEW_MS: u64 = 300 * 1000;
 /// How long a fleet's worker starts jobs after it last had the coordinator's word on the roster.
 pub const ROSTER_LIFETIME_MS: u64 = 3 * DAY_MS;
 /// How long a finished job's statement is kept.

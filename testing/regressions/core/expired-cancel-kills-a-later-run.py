@@ -1,14 +1,13 @@
 """A cancel reaches nobody, and expires on a laptop. Its key is then run from another machine, and the laptop comes back."""
 
-from steps import *
+from calendars import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def later_run_survives(cancel, later):
-    with Rig(relays=3) as rig:
-        env, set_clock = wall_clock(rig, "+0")
-        rig.add_worker("w", rig.add_user(), env=env)
+    with Calendar() as rig:
+        rig.add_worker("w", rig.add_user())
         second_machine(rig)
         line = Line(rig)
         rig.add_user("laptop", urls=line.urls)
@@ -16,7 +15,7 @@ def later_run_survives(cancel, later):
         line.is_cut = True
         asked = cancel(rig)
         need(asked["state"] == "pending" and not asked["cancel_left"], f"set-up: {asked}")
-        set_clock(later)
+        rig.set_clocks(later)
         line.is_cut = False
         if CONTROL:
             rig.cli("run", "w", "spend", "tag=first", user="laptop")

@@ -1,14 +1,13 @@
 """A left cancel by key expires and is refused. The key is then used in earnest, and a node that was down comes back."""
 
-from steps import *
+from calendars import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def case_a_refused_cancel_never_acts():
-    with Rig(relays=3) as rig:
-        env, set_clock = wall_clock(rig, "+0")
-        rig.add_worker("w", rig.add_user(), env=env)
+    with Calendar() as rig:
+        rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "reagent", "tag=FC0", "--key", "FC0")
         time.sleep(2)
         stop(rig)
@@ -17,8 +16,8 @@ def case_a_refused_cancel_never_acts():
         time.sleep(1)
         if not CONTROL:
             rig.kill("relay2")
-        set_clock("+8d")  # The worker was off for 8 days.
-        rig.start_worker("w", env)
+        rig.set_clocks("+8d")  # The worker was off for 8 days.
+        rig.start_worker("w")
         until(lambda: rig.job("status", cancel["job"])["state"] == "refused", "the cancel's refusal")
         time.sleep(4)
         rig.cli("submit", "w", "reagent", "tag=FC1", "seconds=25", "--key", "FC1")

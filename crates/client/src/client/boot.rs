@@ -2,11 +2,13 @@
 
 use crate::core::Boot;
 use sealrun_protocol::{Hash, Now};
-use std::fs;
+use std::{fs, sync::LazyLock};
 
 /// The uptime counts a laptop's sleep too.
 pub fn read() -> Option<Boot> {
-    let id = Hash::of(&fs::read("/proc/sys/kernel/random/boot_id").ok()?);
+    static ID: LazyLock<Option<Hash>> =
+        LazyLock::new(|| Some(Hash::of(&fs::read("/proc/sys/kernel/random/boot_id").ok()?)));
+    let id = (*ID)?;
     let uptime = fs::read_to_string("/proc/uptime").ok()?;
     let seconds: f64 = uptime.split(' ').next()?.parse().ok()?;
     Some(Boot { id, began_ms: Now::system().wall_ms.checked_sub((seconds * 1000.0) as u64)? })

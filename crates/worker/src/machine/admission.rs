@@ -155,8 +155,10 @@ impl<D: Disk> Worker<D> {
         inputs: Inputs,
     ) -> Result {
         let job = request.job();
-        let cancel =
-            cancel || request.action == Action::CancelKey || self.is_cancelled_by_fleet(job);
+        let cancel = cancel
+            || request.action == Action::CancelKey
+            || self.is_cancelled_by_fleet(job)
+            || self.left.has_deferred_cancel_for(job, &request);
         let grant = self.state.grants.get(&request.grant).filter(|g| g.address == request.user);
         // A copy of it may have been left, which counts under a later grant. Both must get one answer.
         let is_by_key = request.action == Action::CancelKey;
@@ -189,11 +191,13 @@ impl<D: Disk> Worker<D> {
             }
             decision => decision,
         };
+        let mut is_spared = false;
         if let Decision::Settle(verdict) | Decision::Declare(verdict) = &mut decision
             && let Verdict::Alias(first) = *verdict
             && cancel
-            && let Some(why) = self.reason_to_spare(first, &request)?
+            && let Some(why) = self.reason_to_spare(first, (job, &request))?
         {
+            is_spared = true;
             *verdict = Verdict::Conflict(first, Some(why.into()));
         }
         // A record stays until its request's deadline. Only a cancel can end one that a wrong clock dated.
@@ -216,11 +220,16 @@ impl<D: Disk> Worker<D> {
             };
         let is_beaten =
             matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
-        let is_unrecorded = matches!(decision, Decision::Declare(Verdict::Unknown(_)))
+        // A copy that was left would stop more.
+        let is_void = (is_spared
+            || matches!(
+                decision,
+                Decision::Declare(Verdict::Unknown(_))
+                    | Decision::Settle(Verdict::Refused(Reason::Expired, _))
+            ))
             && !self.left.is_cancel_by_key(job, &request);
-        let is_deferred = (is_beaten || is_unrecorded)
-            && request.is_understood()
-            && self.defers_cancel(job, &request);
+        let is_deferred =
+            (is_beaten || is_void) && request.is_understood() && self.defers_cancel(job, &request);
         let is_early = match decision {
             _ if cancel => false,
             Decision::Settle(Verdict::Alias(first)) => self.may_yet_be_held(first),
@@ -274,7 +283,7 @@ impl<D: Disk> Worker<D> {
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();
                 let upload = self.uploads.take(job);
-                let time_ms = self.state.time_for(head.deadline_ms);
+                let time_ms = self.state.time_for(head.deadline_ms).min(head.deadline_ms - 1);
                 let receipt = draft(&Statement { job, time_ms, verdict: Verdict::Accepted });
                 let bytes = signed.body.len();
                 if cancel || held.is_some() {
@@ -336,11 +345,15 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Why a cancel does not stop the job that its key leads to.
-    fn reason_to_spare(&mut self, job: JobId, cancel: &Request) -> Result<Option<&'static str>> {
+    fn reason_to_spare(
+        &mut self,
+        job: JobId,
+        (id, cancel): (JobId, &Request),
+    ) -> Result<Option<&'static str>> {
         Ok(if self.may_mean_another(cancel, job)? {
             Some("its key may stand for another number than that job's, so it does not stop it")
         } else {
-            self.is_later(job, cancel)?
+            self.is_later(job, (id, cancel))?
                 .then_some("this cancel is too old for that job, and does not stop it")
         })
     }
@@ -348,15 +361,22 @@ impl<D: Disk> Worker<D> {
     /// Whether this job is unfinished, and was accepted only once that cancel had expired. Or it has
     /// started, and may have a key that was freed after the cancel was made. To stop one that has yet
     /// to start wastes nothing.
-    fn is_later(&mut self, job: JobId, request: &Request) -> Result<bool> {
+    fn is_later(&mut self, job: JobId, (id, request): (JobId, &Request)) -> Result<bool> {
         let Some(&known) = self.state.jobs.get(&job).filter(|it| !it.phase.is_final()) else {
             return Ok(false);
         };
+        // A client that waits may get its request in just ahead of a left cancel's first answer.
+        if known.phase == Phase::Accepted
+            && self.left.is_cancel_by_key(id, request)
+            && !self.may_have_dropped(id, request.deadline_ms)
+        {
+            return Ok(false);
+        }
         let may_be_rerun = request.action == Action::CancelKey
             && self.may_have_forgotten(request)
             && known.phase != Phase::Accepted;
         let from_ms = if may_be_rerun { made_ms(request.deadline_ms) } else { request.deadline_ms };
-        Ok((may_be_rerun || self.state.has_passed(from_ms))
+        Ok((may_be_rerun || self.has_surely_passed(from_ms))
             && self.accepted(job, known)?.time_ms()? >= from_ms)
     }
 
@@ -500,7 +520,11 @@ impl<D: Disk> Worker<D> {
         grant: &Grant,
         cancel: bool,
     ) -> std::result::Result<Hash, (Reason, String)> {
-        if self.state.has_passed(request.deadline_ms) {
+        let is_expired = match cancel {
+            true => self.has_surely_passed(request.deadline_ms),
+            false => self.state.has_passed(request.deadline_ms),
+        };
+        if is_expired {
             let mut why = String::from("the request expired before the worker could accept it");
             if request.inputs.as_ref().and_then(Payload::blob).is_some() {
                 why += ". What was uploaded is kept: repeat the command, with a longer --ttl if need be";

@@ -8,7 +8,7 @@ use crate::state::{
 use sealrun_protocol::{
     Address, codec,
     history::{Cursor, Filter, Page, Query, Row},
-    job::{Request, Statement},
+    job::Request,
     limits::BATCH_BYTES,
     message::{Progress, WorkerMessage},
 };
@@ -90,7 +90,7 @@ impl<D: Disk> Worker<D> {
                 _ => {}
             }
         }
-        Ok((date_ms, jobs))
+        Ok((self.state.clock.past_skips(date_ms), jobs))
     }
 
     fn listed(&self, user: Address, accepted: &Accepted, filter: Filter) -> Option<Job> {
@@ -106,14 +106,17 @@ impl<D: Disk> Worker<D> {
     fn history_row(&mut self, accepted: &Accepted, known: Job) -> Result<Row> {
         let (job, request) = (accepted.head.job, codec::decode::<Request>(&accepted.request.body)?);
         let is_told = self.has_ended(known) && !self.is_withheld(&job);
-        let ending = is_told.then(|| self.ending(job, known)).transpose()?;
+        let mut ending = is_told.then(|| self.ending(job, known)).transpose()?;
+        // A client dates these by the present card.
+        let clock = &self.state.clock;
+        ending.iter_mut().for_each(|it| it.time_ms = clock.past_skips(it.time_ms));
         Ok(Row {
             job,
             user: request.user,
             task: request.task().map(Into::into),
             params: request.params,
             key: request.key,
-            accepted_ms: codec::decode::<Statement>(&accepted.receipt.body)?.time_ms,
+            accepted_ms: clock.past_skips(accepted.time_ms()?),
             running: matches!(
                 self.scheduler.progress(&job),
                 Some(Progress::Running | Progress::Storing)

@@ -113,6 +113,15 @@ impl Left {
             && self.items.values().any(|it| it.cancels.contains(&job))
     }
 
+    /// It counts for a request however that comes, since a client may send one that it has also left.
+    pub fn has_deferred_cancel_for(&self, job: JobId, request: &Request) -> bool {
+        let key = || request.key.as_ref().map(|key| (request.user, Family::of(key)));
+        self.deferred.iter().any(|it| match it.key {
+            Some(_) => it.key == key(),
+            None => it.job == job && self.items[&it.item].user.address() == request.user,
+        })
+    }
+
     fn push(&mut self, undecided: Undecided) {
         match undecided.wish {
             Wish::Cancel(_) | Wish::CancelId(_) => self.cancels.push_back(undecided),
@@ -343,7 +352,7 @@ impl<D: Disk> Worker<D> {
         let Some(Request { action, key, user, deadline_ms, .. }) = understood(signed)? else {
             return Ok(false);
         };
-        let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
+        let is_expired = action == Action::CancelKey && self.has_surely_passed(deadline_ms);
         // Every copy joins the first, since no request is tried while one is still unrecorded.
         let is_beaten = self.left.beaten.remove(&it.job)
             || self.left.deferred.iter().any(|first| first.job == it.job);
@@ -375,7 +384,8 @@ impl<D: Disk> Worker<D> {
             && let Some(grant) = self.state.grant_of(user).cloned()
             && let Some(Spent::Own(used)) = self.spent(&grant, &key, None, None)?
             && let Some(&job) = self.state.jobs.get(&used.job).filter(|_| used.expired.is_none())
-            && self.accepted(used.job, job)?.time_ms()? <= refused_ms
+            && let accepted_ms = self.accepted(used.job, job)?.time_ms()?
+            && self.state.clock.past_skips(accepted_ms) <= self.state.clock.past_skips(refused_ms)
             && !self.may_mean_another(&codec::decode(&signed.body)?, used.job)?
         {
             self.cancel(used.job, "cancelled by its user")?;
@@ -435,7 +445,7 @@ impl<D: Disk> Worker<D> {
     /// Does what the user's own message would.
     fn is_decided(
         &mut self,
-        Undecided { item, job, wish, inputs, key: of_key }: &Undecided,
+        Undecided { item, job, wish, inputs, .. }: &Undecided,
     ) -> Result<bool> {
         let Open { user: key, mailbox, .. } = self.left.items[item];
         let caller = Caller { session: NO_SESSION, user: key.address() };
@@ -457,13 +467,7 @@ impl<D: Disk> Worker<D> {
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
-                let cancel = self.left.deferred.iter().any(|it| match it.key {
-                    Some(_) => it.key == *of_key,
-                    None => {
-                        it.job == *job && self.left.items[&it.item].user.address() == caller.user
-                    }
-                });
-                self.submit(caller, signed.clone(), cancel)?;
+                self.submit(caller, signed.clone(), false)?;
                 if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
                     let tray = tray(self.identity.address(), caller.user);
                     self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));

@@ -1,6 +1,7 @@
 //! Pausing the worker or one task, so that somebody can look at the instrument.
 
 use super::{Result, Worker, report::timestamp};
+use crate::state::clock::Clock;
 use crate::state::{pauses::Pause, record::Record};
 use sealrun_journal::Gap;
 use sealrun_protocol::{
@@ -85,7 +86,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn pauses(&self) -> Vec<PauseStatus> {
-        self.state.pauses.iter().map(status).collect()
+        self.state.pauses.iter().map(|pause| status(pause, &self.state.clock)).collect()
     }
 
     /// Call it before the job leaves its slot, so that no other job gets to the instrument first.
@@ -150,8 +151,14 @@ pub fn reason(pause: &Pause) -> String {
     format!("the worker's owner to resume {what}{}", cause.unwrap_or_default())
 }
 
-fn status(pause: &Pause) -> PauseStatus {
+fn status(pause: &Pause, clock: &Clock) -> PauseStatus {
     let Pause { id, task, job, since_ms, .. } = pause.clone();
     let waiting_for = pause.is_after_gap().then(|| reason(pause));
-    PauseStatus { id, task, interrupted_job: job, since: timestamp(since_ms), waiting_for }
+    PauseStatus {
+        id,
+        task,
+        interrupted_job: job,
+        since: timestamp(clock.date_of(since_ms)),
+        waiting_for,
+    }
 }

@@ -82,7 +82,7 @@ pub enum Activity {
 
 impl<D: Disk> Worker<D> {
     pub fn status(&self) -> Status {
-        let recovery = |&(by, at_ms): &(Address, u64)| json!({ "by": by, "at": timestamp(at_ms) });
+        let recovery = |&(by, at_ms): &(Address, u64)| json!({ "by": by, "at": timestamp(self.state.clock.date_of(at_ms)) });
         Status {
             address: self.identity.address(),
             version: env!("CARGO_PKG_VERSION"),
@@ -186,7 +186,7 @@ impl<D: Disk> Worker<D> {
             "task": request.task(),
             "params": request.params,
             "key": request.key,
-            "accepted_at": timestamp(receipt.time_ms),
+            "accepted_at": timestamp(self.state.clock.date_of(receipt.time_ms)),
             "state": if known.phase == Phase::Accepted { "accepted" } else { "running" },
             "started": null,
             "exit_code": null,
@@ -199,7 +199,7 @@ impl<D: Disk> Worker<D> {
             row["state"] = outcome.unknown.map_or(json!(outcome.state), |_| json!("unknown"));
             row["started"] = json!(outcome.started);
             row["exit_code"] = json!(outcome.exit_code);
-            row["ended_at"] = json!(timestamp(time_ms));
+            row["ended_at"] = json!(timestamp(self.state.clock.date_of(time_ms)));
             row["started_at"] = json!(ran.map(|it| timestamp(it.started_ms)));
             row["exited_at"] = json!(ran.map(|it| timestamp(it.exited_ms)));
         }

@@ -15,7 +15,7 @@ use crate::state::{
     clock::Skip,
     record::{Hold, Record},
 };
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, limits::MAX_SKEW_MS};
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -25,7 +25,7 @@ pub const NOISE_MS: u64 = 2000;
 const SETTLING: Duration = Duration::from_secs(3);
 /// A clock that was wrong at boot is usually put right within this.
 const CORRECTION: Duration = Duration::from_secs(30);
-/// The longest step on one mirror's word alone.
+/// The longest step at a start, on one mirror's word alone.
 const DRIFT_MS: u64 = 15 * 60 * 1000;
 /// A running worker's clock lags only if it has lost more than this.
 const LAG_MS: u64 = 10_000;
@@ -37,12 +37,16 @@ pub struct Time {
     /// Since when the journal's leads have been wrong.
     wrong_since: Option<Duration>,
     has_saved_stop: bool,
+    /// The start did not believe them, and they have yet to be replaced.
+    has_false_leads: bool,
     jump: Option<Jump>,
     /// The jobs of later entries were accepted after the mirrors last showed their clocks.
     judged_through: Option<u64>,
     lags_since: Option<Duration>,
     /// In this run, since its start.
     caught_up_ms: u64,
+    /// The part of that since the leads were last right.
+    made_up_ms: u64,
 }
 
 /// The last jump ahead of this machine's clock.
@@ -66,6 +70,7 @@ impl<D: Disk> Worker<D> {
             let behind_ms = (time_ms - own).min(LONGEST_ABSENCE_MS);
             if times.len() == 1 && behind_ms > DRIFT_MS && !self.state.clock.has_stepped_back() {
                 tracing::warn!(behind_ms, "this machine's clock or its mirror's is wrong");
+                self.time.has_false_leads = true;
                 return;
             }
             tracing::warn!(behind_ms, "by its mirrors' clocks, this machine's has lost time");
@@ -85,11 +90,11 @@ impl<D: Disk> Worker<D> {
     fn lag_ms(&self) -> Option<u64> {
         let mut times = self.times_by_mirrors();
         let gain_ms = median(&mut times)?.checked_sub(self.state.clock.time_ms())?;
-        // Mirrors that were slow, and have been put right, gain too.
-        let lag_ms = gain_ms.min(self.mirrors_clock()?.checked_sub(self.now.wall_ms)?);
-        let most_ms = if times.len() > 1 { LONGEST_ABSENCE_MS } else { DRIFT_MS };
-        (LAG_MS..=most_ms.min(LONGEST_ABSENCE_MS - self.time.caught_up_ms))
-            .contains(&lag_ms)
+        // Mirrors that were slow, and have been put right, gain too. But this clock may have been fast.
+        let latest_ms = self.mirrors_clock()?.saturating_add(MAX_SKEW_MS);
+        let lag_ms = gain_ms.min(latest_ms.checked_sub(self.now.wall_ms + self.time.made_up_ms)?);
+        let is_believed = times.len() > 1 || !self.time.has_false_leads;
+        (is_believed && (LAG_MS..=LONGEST_ABSENCE_MS - self.time.caught_up_ms).contains(&lag_ms))
             .then_some(lag_ms)
     }
 
@@ -98,6 +103,7 @@ impl<D: Disk> Worker<D> {
         if self.now.tick >= *self.time.lags_since.get_or_insert(self.now.tick) + CORRECTION {
             tracing::warn!(lag_ms, "by its mirrors' clocks, this machine's has stood still");
             self.time.caught_up_ms += lag_ms;
+            self.time.made_up_ms += lag_ms;
             self.state.clock.raise_to(self.state.clock.time_ms() + lag_ms);
             self.state.clock.advance(self.now);
         }
@@ -173,6 +179,11 @@ impl<D: Disk> Worker<D> {
         is_denied || self.may_be_late_for(deadline_ms)
     }
 
+    /// A cancel expires only then, since nothing is lost by obeying it sooner than the clocks agree.
+    pub(super) fn has_surely_passed(&self, deadline_ms: u64) -> bool {
+        self.state.has_passed(deadline_ms) && !self.may_be_early_for(deadline_ms, true)
+    }
+
     /// Journals what the next start needs to know of the time.
     pub(super) fn keep_time(&mut self) -> Result {
         self.hold_late_jobs()?;
@@ -193,7 +204,11 @@ impl<D: Disk> Worker<D> {
         let is_right = |(mirror, lead): (_, i64)| {
             saved(mirror).is_some_and(|it| it.abs_diff(lead) <= NOISE_MS / 2)
         };
-        if self.leads().all(is_right) || self.lag_ms().is_some() {
+        let are_right = self.leads().all(is_right);
+        if are_right && self.leads().next().is_some() {
+            (self.time.has_false_leads, self.time.made_up_ms) = (false, 0);
+        }
+        if are_right || self.lag_ms().is_some() {
             self.time.wrong_since = None;
             return Ok(());
         }

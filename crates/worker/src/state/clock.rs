@@ -84,6 +84,23 @@ impl Clock {
         self.skips.range(time_ms.saturating_add(1)..).map(|(_, len_ms)| len_ms).sum()
     }
 
+    /// Moves an earlier time to where it is as far from now as it truly was.
+    pub fn past_skips(&self, time_ms: u64) -> u64 {
+        // The journal gets the last one only once the mirrors have been heard.
+        let is_new = |it: &Skip| {
+            it.to_ms > time_ms
+                && !self.skips.contains_key(&it.to_ms)
+                && self.time_ms() < it.to_ms + JUMP_MS
+        };
+        let new_ms = self.last_jump().filter(is_new).map_or(0, |_| self.retracted_ms(true));
+        time_ms.saturating_add(self.skipped_after(time_ms) + new_ms)
+    }
+
+    /// When worker time showed this, by the wall clock as that is set now.
+    pub fn date_of(&self, time_ms: u64) -> u64 {
+        self.past_skips(time_ms).saturating_sub(self.current.offset_ms)
+    }
+
     pub fn last_jump(&self) -> Option<Skip> {
         Some(self.jump?.0)
     }

@@ -32,6 +32,9 @@ const ITEM_BYTES: usize = 2 * BATCH_BYTES;
 /// Only the answer to an item names the members, who may change during an upload.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(2);
 
+/// A clock that goes back by less costs a left request only that much of its lifetime.
+const TIME_ZONES_MS: u64 = 26 * 3600 * 1000;
+
 /// Why a majority of the mirrors does not have a request or a cancel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NotLeft {
@@ -42,6 +45,8 @@ pub enum NotLeft {
     /// It was left before, and they have no room for the copy that would confirm that.
     Unconfirmed,
     Expired,
+    /// The saved card seems to be from days ahead, so its age is unknown.
+    Misdated,
     /// The saved card is from before the worker's present epoch.
     OtherEpoch,
     /// Or from before the user's present grant.
@@ -367,8 +372,9 @@ impl Core {
                     self.book.local_ms(worker, request.deadline_ms).saturating_sub(now.wall_ms),
                 ),
             };
-            if lifetime_ms == 0 {
-                self.end_step(job, step, Err(NotLeft::Expired), now);
+            if !(1..=MAX_LIFETIME_MS + TIME_ZONES_MS).contains(&lifetime_ms) {
+                let why = if lifetime_ms == 0 { NotLeft::Expired } else { NotLeft::Misdated };
+                self.end_step(job, step, Err(why), now);
                 continue;
             }
             let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
@@ -456,7 +462,7 @@ impl NotLeft {
             Self::NoPolicy | Self::OtherEpoch | Self::OtherGrant => "unreachable",
             Self::NotListed => "not_allowed",
             Self::Full(_) | Self::Unconfirmed => "left_quota",
-            Self::Expired => "bad_ttl",
+            Self::Expired | Self::Misdated => "bad_ttl",
             Self::Unreadable => "bad_file",
         }
     }
@@ -481,6 +487,10 @@ impl std::fmt::Display for NotLeft {
                 ),
                 Self::Unreadable => return f.write_str("this home's copy of it cannot be read"),
                 Self::Unconfirmed => return f.write_str("they are too full to confirm that they still have it"),
+                Self::Misdated => return f.write_str(
+                    "this machine's clock has gone back by days since it last reached the worker, which \
+                     may therefore call this expired. Repeat the command once the worker is on",
+                ),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),
                 Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),

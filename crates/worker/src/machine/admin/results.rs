@@ -31,7 +31,7 @@ impl<D: Disk> Worker<D> {
                 "job": job,
                 "why": "uncollected",
                 "bytes": bytes,
-                "since": timestamp(time_ms),
+                "since": timestamp(self.state.clock.date_of(time_ms)),
                 "user": self.state.grants.get(&known.grant).map(|grant| &grant.name),
                 "task": request.task(),
                 "key": request.key,

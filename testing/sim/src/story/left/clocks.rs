@@ -1,6 +1,7 @@
 //! Deadlines of left requests, under a worker's wrong clock.
 
 use super::*;
+use sealrun_protocol::job::Action;
 
 const SECOND: Duration = Duration::from_secs(1);
 const YEAR_MS: i64 = 365 * DAY.as_millis() as i64;
@@ -56,10 +57,58 @@ fn a_running_worker_whose_clock_has_stood_still_starts_no_expired_request() -> T
     Ok(())
 }
 
+#[test]
+fn a_sole_mirror_shows_that_a_running_workers_clock_has_stood_still_for_hours() -> Told {
+    let mut story = on_nodes(1)?;
+    story.world.switch_off(Who::Node(0));
+    let draft = Draft { lifetime_ms: Some(120_000), ..story.draft("quick") };
+    let job = story.world.submit(0, vec![draft])[0];
+    story.world[Who::Node(0)].skew_ms = 8 * 3_600_000;
+    story.world.switch_on(Who::Node(0));
+    story.world.run_for(60 * SECOND)?;
+    let draft = story.draft("quick");
+    let next = story.world.submit(1, vec![draft])[0];
+    story.world.run_for(60 * SECOND)?;
+    assert!(!story.world.checker.has_run(job));
+    assert!(story.entry_at(1, next).is_some_and(|it| !it.is_open()));
+    Ok(())
+}
+
+#[test]
+fn a_left_cancel_spends_its_key_under_a_fast_clock() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(WORKER);
+    story.leave_cancel_lasting(DAY)?;
+    story.boot_at(YEAR_MS)?;
+    assert_eq!(story.world.status(0).map(|it| it.keys), Some(1));
+    Ok(())
+}
+
+#[test]
+fn an_expired_left_cancel_stops_a_left_request_whose_client_waits() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.query(1, ClientMessage::Tasks);
+    story.world.run_for(SECOND)?;
+    story.world.switch_off(WORKER);
+    let draft = Draft { leave: true, key: Some("FC1".into()), ..story.draft("quick") };
+    let job = story.world.submit(1, vec![draft])[0];
+    story.leave_cancel_lasting(20 * SECOND)?;
+    story.world.run_for(30 * SECOND)?;
+    story.boot_at(0)?;
+    assert_eq!(story.world.status(0).map(|it| it.keys), Some(1));
+    assert!(!story.world.checker.has_run(job));
+    Ok(())
+}
+
 fn on_three_nodes() -> Told<Story> {
-    let mut story = Story::new(World::new(Dice::new(1), 3, format!("slots = 4\n{TASKS}")), false);
+    on_nodes(3)
+}
+
+fn on_nodes(nodes: usize) -> Told<Story> {
+    let mut story =
+        Story::new(World::new(Dice::new(1), nodes, format!("slots = 4\n{TASKS}")), false);
     story.calm()?;
-    story.wait_for(Story::few_or_lagging)?;
+    story.wait_for(if nodes < 3 { Story::lagging_mirrors } else { Story::few_or_lagging })?;
     story.world.are_tasks_sure = true;
     story.world.run_for(10 * SECOND).map(|()| story)
 }
@@ -71,6 +120,16 @@ impl Story {
         let job = self.world.submit(0, vec![draft])[0];
         self.world.run_for(10 * SECOND)?;
         assert!(self.entry_at(0, job).is_some_and(|it| it.left));
+        self.world.switch_off(Who::Client(0));
+        Ok(())
+    }
+
+    fn leave_cancel_lasting(&mut self, lifetime: Duration) -> Told {
+        let (lifetime_ms, key) = (Some(lifetime.as_millis() as u64), Some("FC1".into()));
+        let cancel = Draft::new(self.draft("quick").worker, Action::CancelKey);
+        let job = self.world.submit(0, vec![Draft { leave: true, lifetime_ms, key, ..cancel }])[0];
+        self.world.run_for(10 * SECOND)?;
+        assert!(self.entry_at(0, job).is_some_and(|it| it.cancel_left));
         self.world.switch_off(Who::Client(0));
         Ok(())
     }
