@@ -67,7 +67,7 @@ fn a_sole_mirror_shows_that_a_running_workers_clock_has_stood_still_for_hours() 
     story.world.switch_on(Who::Node(0));
     story.world.run_for(60 * SECOND)?;
     let draft = story.draft("quick");
-    let next = story.world.submit(1, vec![draft])[0];
+    let next = story.world.submit(0, vec![draft])[0];
     story.world.run_for(60 * SECOND)?;
     assert!(!story.world.checker.has_run(job));
     assert!(story.entry_at(1, next).is_some_and(|it| !it.is_open()));
