@@ -70,7 +70,7 @@ fn a_sole_mirror_shows_that_a_running_workers_clock_has_stood_still_for_hours() 
     let next = story.world.submit(0, vec![draft])[0];
     story.world.run_for(60 * SECOND)?;
     assert!(!story.world.checker.has_run(job));
-    assert!(story.entry_at(1, next).is_some_and(|it| !it.is_open()));
+    assert!(story.entry_at(0, next).is_some_and(|it| !it.is_open()));
     Ok(())
 }
 
