@@ -51,6 +51,7 @@ pub use left::NotLeft;
 pub use moves::Spread;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
+pub use repeats::Reach;
 pub use seen::Given;
 
 use backlog::Backlog;

@@ -12,7 +12,24 @@ use sealrun_protocol::{
     param,
 };
 
+/// How far the job of a sheet's row has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    Pending,
+    /// It was cancelled, or its worker may have run it.
+    Decided,
+}
+
 impl Book {
+    /// `None` if the intent would get a new request.
+    pub fn reach(&self, intent: Hash) -> Option<Reach> {
+        let reach = |(_, entry): (JobId, &Entry)| match entry.may_repeat() {
+            true => Some(Reach::Pending),
+            false => (entry.cancel || !entry.is_turned_away()).then_some(Reach::Decided),
+        };
+        self.tagged(intent).filter_map(reach).max()
+    }
+
     /// Equal for requests that ask for the same work, under the task's latest known definition. A job
     /// may have run under another, so this never lets one answer for a request.
     pub(super) fn meaning(&self, request: &Request) -> Hash {

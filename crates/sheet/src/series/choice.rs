@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
+use sealrun_client::core::Reach;
 use sealrun_protocol::Hash;
 
 use super::Attempt;
@@ -130,9 +131,48 @@ impl Rows {
         }
         kept
     }
+
+    /// Each row's jobs by intent, of which nobody has meant more than one to run. Another plate's
+    /// control is no rival of one that `--again` has made.
+    pub fn rivals<'a>(&self, runs: &'a [Overlap]) -> BTreeMap<usize, BTreeMap<Hash, &'a Ran>> {
+        let (replaced, are_first) = (replaced(runs), runs.iter().all(Overlap::is_first));
+        let mut rivals = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for run in runs.iter().filter(|it| !it.is_imported() && (are_first || self.is_nested(it))) {
+            let jobs = run.matches.iter().filter_map(|it| Some((it.row?, &run.run.rows[it.at])));
+            for (row, ran) in jobs.filter(|(_, ran)| !replaced.contains(&ran.intent)) {
+                rivals.entry(row).or_default().insert(ran.intent, ran);
+            }
+        }
+        rivals
+    }
+
+    /// Gives a row the rival of its job, if that has come further. Returns whether any has.
+    pub fn prefer_sent<'a>(
+        &self,
+        kept: &mut [Option<&'a Ran>],
+        runs: &'a [Overlap],
+        reaches: &HashMap<Hash, Reach>,
+    ) -> bool {
+        let mut taken = HashSet::<_>::from_iter(kept.iter().flatten().map(|ran| ran.intent));
+        let (reach, before) = (|ran: &Ran| reaches.get(&ran.intent), taken.len());
+        for (row, jobs) in self.rivals(runs) {
+            let Some(own) = kept[row].filter(|it| jobs.contains_key(&it.intent)) else { continue };
+            let free = jobs.into_values().filter(|ran| !taken.contains(&ran.intent));
+            if let Some(best) = free.max_by_key(|it| reach(it)).filter(|it| reach(it) > reach(own))
+            {
+                taken.insert(best.intent);
+                kept[row] = Some(best);
+            }
+        }
+        taken.len() > before
+    }
 }
 
 impl Overlap {
+    pub fn is_first(&self) -> bool {
+        self.run.is_first == Some(true)
+    }
+
     pub fn is_imported(&self) -> bool {
         self.file.number == IMPORTED
     }

@@ -10,10 +10,10 @@ mod runs;
 mod sent;
 mod upgrade;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
-use sealrun_client::{PastRow, Work};
+use sealrun_client::{PastRow, Work, core::Reach};
 use sealrun_protocol::{Hash, Rng};
 use sealrun_storage::folder::Folder;
 
@@ -43,6 +43,8 @@ pub struct Attempt<'a> {
     pub path: String,
     pub wall_ms: u64,
     pub rerun: Rerun,
+    /// The client's word on the [contested](Series::contested) intents.
+    pub reaches: HashMap<Hash, Reach>,
 }
 
 #[derive(Default)]
@@ -75,6 +77,20 @@ impl Series {
             store.save(IMPORTED, &runs)?;
         }
         store.note_import(requests)
+    }
+
+    /// The intents of the rows that have several, as after two machines have each begun the sheet.
+    pub fn contested(home: &dyn Folder, attempt: &Attempt) -> Result<Vec<Hash>> {
+        if attempt.works.iter().all(Option::is_none) {
+            return Ok(Vec::new());
+        }
+        let (store, rows, mut earlier) = (Runs::of(home), Rows::of(attempt), Vec::new());
+        let _lock = store.lock()?;
+        for file in store.files()? {
+            earlier.extend(store.load(file)?.into_iter().filter_map(|run| rows.overlap(file, run)));
+        }
+        let several = rows.rivals(&earlier).into_values().filter(|jobs| jobs.len() > 1);
+        Ok(several.flat_map(|jobs| jobs.into_keys()).collect())
     }
 
     /// The run is on disk before any of its jobs can be.
@@ -146,6 +162,7 @@ impl Series {
             replaced,
             revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
             is_open: is_again || is_open,
+            is_first: Some(!is_again && earlier.iter().all(Overlap::is_first)),
         };
         if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
             let (number, is_open) =
@@ -197,7 +214,8 @@ fn kept<'a>(
 ) -> Result<Vec<Option<&'a Ran>>> {
     let continued = choice::continued(earlier);
     let own = continued.filter(|run| !run.is_imported());
-    let kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
+    let mut kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
+    let is_overtaken = rows.prefer_sent(&mut kept, earlier, &attempt.reaches);
     let new =
         attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
     let new = Vec::from_iter(new.map(|(job, _)| job));
@@ -218,7 +236,7 @@ fn kept<'a>(
     };
     let is_unchanged = traces.has_run && new.is_empty();
     let is_sure = own.is_some() || is_unchanged && (continued.is_some() || is_sole());
-    if is_sure || earlier.is_empty() || attempt.rerun == Rerun::Resume {
+    if is_sure && !is_overtaken || earlier.is_empty() || attempt.rerun == Rerun::Resume {
         return Ok(kept);
     }
     let line = |it: &Overlap| format!("\n  {}", it.describe(attempt.jobs));

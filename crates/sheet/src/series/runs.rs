@@ -52,6 +52,9 @@ pub struct Run {
     /// before it.
     #[n(6)]
     pub revived: BTreeSet<Hash>,
+    /// Whether no `--again` has made any of its jobs. Earlier releases did not say.
+    #[n(7)]
+    pub is_first: Option<bool>,
 }
 
 /// A row without a key.

@@ -333,8 +333,9 @@ impl Batch {
         }
         let path = self.path().filter(|it| it.is_file()).map(std::path::absolute).transpose()?;
         let path = path.unwrap_or_default().display().to_string();
-        let attempt =
-            Attempt { jobs, works, path, wall_ms: Now::system().wall_ms, rerun: self.rerun() };
+        let (wall_ms, rerun) = (Now::system().wall_ms, self.rerun());
+        let mut attempt = Attempt { jobs, works, path, wall_ms, rerun, reaches: HashMap::new() };
+        attempt.reaches = client.reaches(Series::contested(home, &attempt)?).await?;
         let series = Series::join(home, &attempt, &mut Rng::system())?;
         if series.kept > 0 {
             output::note("this sheet has been run before, so it resumes (--again makes new jobs)");

@@ -196,7 +196,8 @@ impl Lab {
             let past = world.run_command(0, |it| it.past_rows()).map_err(|it| it.to_string())?;
             Series::import(home, Hash::default(), past).map_err(|error| error.to_string())?;
         }
-        let attempt = Attempt { jobs: rows, works, path: self.path.clone(), wall_ms: 0, rerun };
+        let (path, reaches) = (self.path.clone(), Default::default());
+        let attempt = Attempt { jobs: rows, works, path, wall_ms: 0, rerun, reaches };
         let series = Series::join(home, &attempt, &mut world.dice.rng());
         let series = series.map_err(|error| error.to_string())?;
         let draft = |(row, intent): (&Job, &Option<Hash>)| Draft {
@@ -417,12 +418,15 @@ fn machines_that_synchronise_a_home_keep_each_others_runs() -> Result<(), Violat
         let homes = [(); 2].map(|()| sealrun_storage::fake::FakeDisk::new().folder("home"));
         let folders = homes.iter().map(|home| home.child("sheets-2"));
         let mut tool = super::scripted::synchronised_homes::Tool::new(folders, copies_deletions);
+        let sent = std::cell::RefCell::new(Vec::<Option<Hash>>::new());
         let mut run = |machine: usize, jobs: &[Job], rerun| {
             let draft = Draft::new(jobs[0].address, Action::Run("assay".into()));
             let draft = |row: &Job| Draft { params: row.params.clone(), ..draft.clone() };
             let works = jobs.iter().map(|row| Some(Work::new("lab", &draft(row), &[])));
             let works = &Vec::from_iter(works);
-            let attempt = Attempt { jobs, works, path: String::new(), wall_ms: 0, rerun };
+            let decided = |intent: &Hash| (*intent, sealrun_client::core::Reach::Decided);
+            let reaches = sent.borrow().iter().flatten().map(decided).collect();
+            let attempt = Attempt { jobs, works, path: String::new(), wall_ms: 0, rerun, reaches };
             let series = Series::join(&*homes[machine], &attempt, &mut dice.rng()).ok()?;
             series.finish();
             Some(series.intents)
@@ -440,6 +444,18 @@ fn machines_that_synchronise_a_home_keep_each_others_runs() -> Result<(), Violat
         for rerun in [Resume, Unspecified] {
             assert_eq!(run(0, &rows[..5], rerun), Some([&redone, &longer[3..]].concat()));
             tool.copy_all();
+        }
+
+        // Both begin the same rows, and only one sends them.
+        for sender in [0, 1] {
+            let both = [0, 1].map(|machine| run(machine, &rows[6..], Again).expect("none is open"));
+            sent.replace(both[sender].clone());
+            tool.copy_all();
+            assert!(run(0, &rows[6..], Unspecified).is_none_or(|it| it == both[sender]));
+            for rerun in [Resume, Unspecified] {
+                assert_eq!(run(0, &rows[6..], rerun).as_ref(), Some(&both[sender]));
+                tool.copy_all();
+            }
         }
     }
     Ok(())
