@@ -1,4 +1,4 @@
-use crate::core::{NotLeft, PlanError};
+use crate::core::{NotLeft, Objection, PlanError};
 use sealrun_protocol::JobId;
 use std::{
     io,
@@ -100,6 +100,11 @@ pub enum Error {
          `sealrun wait {0:.12}` sends the cancel once the worker is on"
     )]
     CancelNotLeft(JobId, NotLeft),
+    #[error(
+        "the pending job {0:.12} is not sent again: {1}. An earlier copy may still start it, so run \
+         `sealrun cancel {0:.12}`. Repeat it with `again` (--again) only if it is meant to run"
+    )]
+    Withheld(JobId, Objection),
     #[error("nothing was sent, since an earlier job was not left on the worker's mirrors: {0}")]
     EarlierNotLeft(NotLeft),
     #[error("job {0} has no result; see its status")]
@@ -200,6 +205,8 @@ impl Error {
             Self::Denied(..) | Self::Replaced | Self::ReplacedDuring(_) => "denied",
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
+            Self::Withheld(_, Objection::Elsewhere { .. }) => "other_worker",
+            Self::Withheld(_, Objection::Cancelled(_)) => "withdrawn",
             Self::Spec { source, .. } => source.code(),
             Self::PartlySent { .. } => "partly_sent",
             Self::BadFileUrl(_)
@@ -240,7 +247,11 @@ impl Error {
 
     /// Whether a key was stopped on its way to a second worker.
     pub fn is_for_other_worker(&self) -> bool {
-        matches!(self, Self::Plan(PlanError::Elsewhere { .. } | PlanError::TwoWorkers(_)))
+        matches!(
+            self,
+            Self::Plan(PlanError::Elsewhere { .. } | PlanError::TwoWorkers(_))
+                | Self::Withheld(_, Objection::Elsewhere { .. })
+        )
     }
 
     pub(crate) fn without_index(self) -> Self {
@@ -258,10 +269,12 @@ impl Error {
             Self::Plan(
                 PlanError::AlreadyOpen(job)
                 | PlanError::KeyTaken(job)
+                | PlanError::Cancelling(job)
                 | PlanError::Elsewhere { job, .. }
                 | PlanError::Misdirected { job, .. }
                 | PlanError::Readers { job, .. },
             )
+            | Self::Withheld(_, Objection::Elsewhere { job, .. } | Objection::Cancelled(job))
             | Self::NotOver(job)
             | Self::Unsent(job)
             | Self::PendingJob(job)

@@ -242,7 +242,11 @@ pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result
     let mut jobs = client.jobs(0).await?;
     jobs.retain(describe::is_unanswered);
     client.resume().await?;
-    let mut confirmed = HashSet::new();
+    // One job's wait must not keep the others from being left again. Each gives its error below.
+    for job in jobs.iter().filter(|job| describe::is_left(job)) {
+        let _ = client.leave_many(&[job.request]).await;
+    }
+    let (mut confirmed, mut failures) = (HashSet::new(), Vec::new());
     for job in &mut jobs {
         let (id, cancels, is_left) = (job.request, job.cancel_requested, describe::is_left(job));
         let answer = async {
@@ -253,12 +257,21 @@ pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result
                 (false, false) => client.accepted(id).await,
             }
         };
-        *job = follow(client, id, answer, &stop).await?;
+        match follow(client, id, answer, &stop).await {
+            Ok(now) => *job = now,
+            Err(error) => failures.push((id, error)),
+        }
     }
+    let failed = HashSet::<_>::from_iter(failures.iter().map(|(id, _)| *id));
+    jobs.retain(|job| !failed.contains(&job.request));
     // A request and a cancel of its key end as one job.
     let mut seen = HashSet::new();
     jobs.retain(|job| seen.insert(job.job));
-    if jobs.is_empty() {
+    if let Some((_, last)) = failures.pop() {
+        jobs.iter().for_each(|job| output::note(describe::verdict(job)));
+        failures.iter().for_each(|(_, error)| output::note(format_args!("{error:#}")));
+        return Err(last);
+    } else if jobs.is_empty() {
         output::note("no request of this home is waiting to be sent");
     }
     show(client, &jobs, Given::Output, format)?;
@@ -448,7 +461,8 @@ async fn follow(
             client.job(id).await
         }
     };
-    if let Err(error @ (Error::NotLeft(..) | Error::CancelNotLeft(..))) = job {
+    if let Err(error @ (Error::NotLeft(..) | Error::CancelNotLeft(..) | Error::Withheld(..))) = job
+    {
         return about(client, id, Err(error.into())).await;
     }
     let lost = || format!("lost track of job {id:.12}, which may have started");

@@ -101,11 +101,11 @@ async fn drive(shared: Weak<Shared>, link: Link) {
     .await;
 }
 
-/// Lets requests go, unless another process has cancelled them. That takes a thread, since it may wait.
+/// Lets requests go, unless the home speaks against them. That takes a thread, since it may wait.
 async fn read_news(shared: Weak<Shared>) {
     let read = |transaction: &mut Transaction| {
+        transaction.let_requests_pass()?;
         let mut state = transaction.state();
-        state.core.note_news_read();
         state.is_reading = false;
         state.wake();
         Ok(())
@@ -176,7 +176,8 @@ impl Shared {
             None => state.core.is_sent(job) && !entry.cancel && state.uploads.len() < EARLY_OFFERS,
             Some(_) => false,
         };
-        if fate != InputUse::Needed || entry.left && entry.hint.is_none() {
+        let is_withheld = entry.objection.is_some() && entry.receipt.is_none();
+        if fate != InputUse::Needed || is_withheld || entry.left && entry.hint.is_none() {
             state.uploads.remove(&job);
             if fate == InputUse::Done {
                 drop(sealrun_storage::on_thread(|| std::fs::remove_file(spool)));

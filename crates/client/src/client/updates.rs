@@ -45,6 +45,12 @@ pub(super) enum Goal {
     Reply,
 }
 
+impl Goal {
+    fn sends(self) -> bool {
+        !matches!(self, Self::Reply | Self::Observed)
+    }
+}
+
 impl Client {
     /// Sends the request if need be, and waits until the job has its receipt or is over.
     pub async fn accepted(&self, id: JobId) -> Result<Job> {
@@ -120,13 +126,12 @@ impl Client {
         self.follow(&[id], goal).await?.next().await.expect("one job is followed")
     }
 
-    /// Those that this process is sending already have been checked.
+    /// Those that this process is sending already are checked as they leave.
     async fn check_pending(&self, ids: &[JobId]) -> Result<()> {
         let mut jobs = ids.to_vec();
         {
             let core = &self.state().core;
-            let may_be_pending =
-                |job| !is_whole(core.book(), job) || core.book().pending_reagent(job).is_some();
+            let may_be_pending = |job| !is_whole(core.book(), job) || core.book().is_pending(job);
             jobs.retain(|&job| may_be_pending(job) && !core.is_sent(job));
         }
         if jobs.is_empty() {
@@ -139,7 +144,7 @@ impl Client {
     }
 
     pub(super) async fn follow(&self, ids: &[JobId], goal: Goal) -> Result<Updates> {
-        if !matches!(goal, Goal::Reply | Goal::Observed) {
+        if goal.sends() {
             self.check_pending(ids).await?;
         }
         let ((sender, changed), jobs) = (mpsc::unbounded_channel(), ids.to_vec());
@@ -255,6 +260,15 @@ impl Updates {
             drop(state);
             self.finish(id);
             return Some(Err(Error::ReplacedDuring(id)));
+        }
+        if let Some(why) = entry.objection.clone()
+            && self.goal.sends()
+            && !is_done
+            && state.core.book().is_pending(id)
+        {
+            drop(state);
+            self.finish(id);
+            return Some(Err(Error::Withheld(id, *why)));
         }
         if !is_done && self.goal != Goal::Changes {
             return None;

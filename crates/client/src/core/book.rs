@@ -196,7 +196,13 @@ impl Book {
     /// A job at another worker that may have consumed what this key names. The jobs with the key's
     /// [`stem_tag`] must be in the book.
     pub fn consumer_elsewhere(&self, worker: Address, key: &str) -> Option<(JobId, &Entry)> {
-        let consumes = |entry: &Entry| match (entry.key_scope(), entry.task()) {
+        self.alike_elsewhere(worker, key)
+            .find(|(job, it)| self.may_consume(it, worker) && self.may_have_run(*job, worker))
+    }
+
+    /// Whether the job's task may consume what its key names at `worker`.
+    pub(super) fn may_consume(&self, entry: &Entry, worker: Address) -> bool {
+        match (entry.key_scope(), entry.task()) {
             _ if entry.needed_key() => true,
             // It may have needed its key, before the task was renamed or the grant ended.
             (None, Some(task))
@@ -210,9 +216,7 @@ impl Book {
                 matches!(entry.verdict(), Some(Verdict::Held(_)))
             }
             (scope, None) => scope.is_none(),
-        };
-        self.alike_elsewhere(worker, key)
-            .find(|(job, it)| consumes(it) && self.may_have_run(*job, worker))
+        }
     }
 
     /// Whether an open job's task may have `require_key` at its receipt, although the saved one has not.
@@ -224,11 +228,6 @@ impl Book {
             card.time_ms.saturating_add(SAME_COMMAND_MS) >= receipt.statement.time_ms
         });
         entry.task().is_some() && !is_fresh
-    }
-
-    /// A reagent's request from here that has no answer, and must not go beside another worker's.
-    pub fn pending_reagent(&self, job: JobId) -> Option<&Entry> {
-        self.job(job).filter(|it| it.may_repeat() && it.needed_key() && !it.again)
     }
 
     /// The jobs at other workers with this key or a lookalike.
@@ -458,6 +457,10 @@ impl Pinned {
 
     pub fn requires_key(&self, task: &str) -> bool {
         self.task(task).is_some_and(|info| info.require_key)
+    }
+
+    pub(super) fn gains_a_mark(&self, tasks: &[TaskInfo]) -> bool {
+        tasks.iter().any(|it| it.require_key && !self.requires_key(&it.name))
     }
 
     pub fn task(&self, name: &str) -> Option<&TaskInfo> {

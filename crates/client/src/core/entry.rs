@@ -1,6 +1,6 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Abridged, Fact, Given, Held, NotLeft, Stored, left::Standing};
+use super::{Abridged, Fact, Given, Held, NotLeft, Objection, Stored, left::Standing};
 use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
@@ -49,6 +49,8 @@ pub struct Entry {
     pub(super) repeats: Option<JobId>,
     /// Why the last attempt to leave it failed. It is not saved.
     pub not_left: Option<NotLeft>,
+    /// Why this process has stopped sending it. It is not saved.
+    pub objection: Option<Box<Objection>>,
     /// See [`super::Core::note_lost_inputs`]. It is not saved.
     pub(super) lacks_inputs: bool,
     /// Whether this process has added what its history knows. It is not saved.

@@ -286,7 +286,7 @@ impl Core {
 
     pub(super) fn save(&mut self, record: Record) {
         self.events.push_back(Event::Save(record.clone()));
-        self.book.apply(record);
+        self.learn(record);
     }
 
     fn answer_queries(

@@ -4,7 +4,11 @@
 //! have the same one. What the home has saved decides only what the worker leaves open.
 
 use super::{Book, Core, Entry};
-use sealrun_protocol::{Address, JobId, job::Verdict, job_key};
+use sealrun_protocol::{
+    Address, Hash, JobId,
+    job::{Request, Verdict},
+    job_key,
+};
 
 /// What a worker, or a deposit on its mirrors, has just said of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +72,13 @@ impl Core {
         }
         jobs
     }
+
+    /// The [withdrawn](KeyJobs::withdrawn) request with this one's key and work.
+    pub(super) fn cancelled_twin(&self, request: &Request) -> Option<JobId> {
+        let jobs = self.key_jobs(request.worker, request.key.as_ref()?);
+        let is_same = |it: &Known| jobs.work(it.1) == Some(self.book.meaning(request));
+        jobs.withdrawn().find(is_same).map(|(job, _)| job)
+    }
 }
 
 impl Book {
@@ -83,10 +94,23 @@ impl KeyJobs<'_> {
         !self.own.is_empty() || !self.shared.is_empty()
     }
 
-    /// The refused requests that their user had cancelled, if nothing else is known of the key.
+    /// The requests that their user has cancelled, while nothing is known to have spent the key. A
+    /// cancel that is refused spends none, so each stands for its work until `again` asks for that.
     pub fn withdrawn(&self) -> impl Iterator<Item = Known<'_>> {
-        let is_unused = !self.was_spent() && !self.has_requests();
-        self.turned_away.iter().copied().take_while(move |it| is_unused && it.1.is_withdrawn())
+        let is_word = |it: &Known| match it.1.cancel {
+            true => it.1.is_withdrawn() || it.1.task().is_some() && it.1.is_open(),
+            false => it.1.again,
+        };
+        let all = self.requests.iter().chain(&self.turned_away).filter(|_| !self.was_spent());
+        let mut words = Vec::from_iter(all.copied().filter(is_word));
+        words.sort_by_key(|it| std::cmp::Reverse(self.book.age_rank(it.1)));
+        let mut works = std::collections::BTreeSet::new();
+        words.retain(|it| works.insert(self.work(it.1)) && it.1.cancel);
+        words.into_iter()
+    }
+
+    fn work(&self, entry: &Entry) -> Option<Hash> {
+        entry.request.as_ref().map(|it| self.book.meaning(&it.0))
     }
 
     pub fn has_requests(&self) -> bool {
@@ -136,10 +160,9 @@ impl KeyJobs<'_> {
 
     /// Later requests with no answer. The key may have been freed for one, which a deposit cannot know.
     fn rivals_of(&self, first: &Entry) -> Vec<JobId> {
-        let work = |entry: &Entry| entry.request.as_ref().map(|it| self.book.meaning(&it.0));
         let is_rival = |(_, later): &&Known| {
             self.book.is_second_run(later, first)
-                || work(later) != work(first)
+                || self.work(later) != self.work(first)
                     && self.book.age_rank(later) > self.book.age_rank(first)
         };
         ids(self.requests.iter().filter(is_live).filter(is_rival))
@@ -163,8 +186,7 @@ impl KeyJobs<'_> {
     /// The newest for each piece of work that may yet start, or else the newest of all.
     fn distinct_requests(&self) -> Vec<JobId> {
         let mut works = std::collections::BTreeSet::new();
-        let is_new =
-            |it: &&Known| works.insert(it.1.request.as_ref().map(|it| self.book.meaning(&it.0)));
+        let is_new = |it: &&Known| works.insert(self.work(it.1));
         let live = ids(self.requests.iter().filter(is_live).filter(is_new));
         if live.is_empty() { ids(self.requests.first()) } else { live }
     }

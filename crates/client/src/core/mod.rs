@@ -31,6 +31,7 @@ mod mailbox;
 mod merge;
 mod moves;
 mod news;
+mod objections;
 mod overtaken;
 mod path;
 mod peer;
@@ -49,6 +50,7 @@ pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use moves::Spread;
+pub use objections::Objection;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
 pub use repeats::Reach;
@@ -197,9 +199,9 @@ impl Core {
         if matches!(record, Record::Tasks(worker, _) if self.has_own_tasks(worker)) {
             return;
         }
-        let Record::Job(job, fact) = &record else { return self.book.apply(record) };
+        let Record::Job(job, fact) = &record else { return self.learn(record) };
         let (job, cancels) = (*job, *fact == Fact::Cancel);
-        self.book.apply(record);
+        self.learn(record);
         if self.is_tracked(job) {
             self.settle(job, false);
             self.events.push_back(Event::Changed(job));
@@ -462,6 +464,10 @@ impl Core {
             return;
         };
         let worker = entry.worker;
+        if may_send && !self.is_sent(job) {
+            self.book.job_mut(job).into_iter().for_each(|entry| entry.objection = None);
+            self.news.unchecked.extend(self.book.guarded_key(job).map(|_| job));
+        }
         self.activate(worker);
         if let (Some(peer), Some(entry)) = (self.peers.get_mut(&worker), self.book.job(job)) {
             self.asked_at = None;

@@ -215,7 +215,7 @@ impl Peer {
         !self.unreported.is_empty()
     }
 
-    /// Follows the job until it is settled, and asks about it now. Leave to send it is for good.
+    /// Follows the job until it is settled, and asks about it now. It keeps any leave to send it.
     pub fn ask_about(&mut self, job: JobId, entry: &Entry, may_send: bool) {
         self.mailbox.note_asked(job);
         let tracked = self.jobs.entry(job).or_default();
@@ -225,6 +225,12 @@ impl Peer {
         self.unanswered.remove(&job);
         self.due.remove(&(!submits, entry.order, job));
         self.due.insert((submits, entry.order, job));
+    }
+
+    /// Takes that leave back.
+    pub fn withhold(&mut self, job: JobId, entry: &Entry) {
+        self.jobs.entry(job).or_default().may_send = false;
+        self.ask_about(job, entry, false);
     }
 
     /// The worker has signed something about the job.

@@ -65,6 +65,11 @@ pub enum PlanError {
          wait for that job or fetch it, or say `again` (--again) if a second run is meant"
     )]
     AlreadyOpen(JobId),
+    #[error(
+        "you cancelled job {0:.12}, which has this key and work; `sealrun wait {0:.12}` gives the \
+         worker's answer. Say `again` (--again) only if it is to run after all"
+    )]
+    Cancelling(JobId),
     #[error("it repeats an earlier job of the batch; give each a key, or say `again` (--again)")]
     Repeated,
     #[error(
@@ -116,6 +121,7 @@ impl PlanError {
             Self::NoCard => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
             Self::AlreadyOpen(_) | Self::JustAnswered => "already_open",
+            Self::Cancelling(_) => "withdrawn",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
             Self::Elsewhere { .. } | Self::TwoWorkers(_) | Self::Misdirected { .. } => {
@@ -213,7 +219,10 @@ impl Core {
                 planned.get(&name).copied().or_else(|| known().filter(serves))
             }) {
                 self.check_readers(&request, job, planned_readers.get(&job)).map_err(fail)?;
-                insisted.extend((again && self.book.pending_reagent(job).is_some()).then_some(job));
+                if self.may_answer_wrongly(job, &request) {
+                    return Err(fail(PlanError::Cancelling(job)));
+                }
+                insisted.extend((again && self.book.guarded_key(job).is_some()).then_some(job));
                 // An intent outlasts the meaning of a worker's name.
                 if let Some(entry) = self.book.job(job)
                     && entry.worker != request.worker
@@ -255,8 +264,7 @@ impl Core {
             }
             let job = Request::id_of(&body);
             planned_readers.insert(job, request.readers.clone());
-            insisted
-                .extend((again && request.key_status == Some(KeyStatus::Needed)).then_some(job));
+            insisted.extend((again && keyed && request.task().is_some()).then_some(job));
             let earlier = planned.insert(name.unwrap_or(work), job);
             // So at most one job of a piece of work waits to be seen, and history can find it.
             match earlier {
@@ -302,16 +310,20 @@ impl Core {
         jobs.filter(serves).max_by_key(|(_, entry)| self.book.age_rank(entry)).map(|(job, _)| job)
     }
 
-    /// The cancelled request that stands for this intent, or this key and work, although it was refused.
+    /// The cancelled request that stands for this intent, or this key and work, although it has spent no key.
     fn withdrawn(&self, request: &Request, name: Hash, again: bool) -> Option<JobId> {
-        let Some(key) = &request.key else {
+        if request.key.is_none() {
             let newest = self.book.tagged(name).max_by_key(|(_, entry)| self.book.age_rank(entry));
             return newest.filter(|(_, entry)| entry.is_withdrawn()).map(|(job, _)| job);
-        };
-        let is_same =
-            |(own, _): &(Request, _)| self.book.meaning(own) == self.book.meaning(request);
-        let jobs = (!again).then(|| self.key_jobs(request.worker, key))?;
-        jobs.withdrawn().find(|(_, it)| it.request.as_ref().is_some_and(is_same)).map(|it| it.0)
+        }
+        (!again).then(|| self.cancelled_twin(request))?
+    }
+
+    /// Whether a cancelled job may yet turn out to have run, with other values than this request's.
+    fn may_answer_wrongly(&self, job: JobId, request: &Request) -> bool {
+        let first = self.book.job(job).filter(|it| it.cancel && it.is_open());
+        let first = first.and_then(|it| it.request.as_ref()).filter(|_| request.key.is_some());
+        first.is_some_and(|(first, _)| !super::repeats::is_same_work(request, first))
     }
 
     /// Whether a request will never be accepted, and has no answer that speaks for its key.

@@ -4,7 +4,7 @@
 //! appends, and few manifests are kept. So a usual turn looks at the stamp and at a few files.
 
 use super::{
-    Files, Parked, locks,
+    Files, Locked, Parked, locks,
     manifest::{self, Cover, Covered, End, Manifest},
     missing,
     name::{Name, Writer},
@@ -32,6 +32,8 @@ pub struct Survey {
     stamp: Option<SystemTime>,
     /// The segments to which others may append.
     watched: Vec<Name>,
+    /// See [`Locked::take_gained`].
+    has_gained: bool,
 }
 
 /// What must be merged before anything is decided.
@@ -55,9 +57,16 @@ pub struct Gains {
     pub workers: Vec<Vec<Record>>,
 }
 
+impl Locked<'_> {
+    /// Whether history may have gained records since the last call, whichever process merged them.
+    pub fn take_gained(&mut self) -> bool {
+        std::mem::take(&mut self.outbox.survey.has_gained)
+    }
+}
+
 impl Survey {
     pub fn new(dir: Arc<Files>, writer: Writer) -> Self {
-        Self { dir, writer, covered: None, stamp: None, watched: Vec::new() }
+        Self { dir, writer, covered: None, stamp: None, watched: Vec::new(), has_gained: false }
     }
 
     /// Whether the last survey found no other writer.
@@ -112,6 +121,7 @@ impl Survey {
         let others = writers.into_iter().filter(|writer| *writer != self.writer);
         let newest = |writer| names.iter().rfind(|name| name.is_by(writer)).cloned();
         self.watched = others.filter_map(newest).collect();
+        self.has_gained |= self.covered.as_ref() != Some(&covered);
         (self.covered, self.stamp) = (Some(covered), stamp);
         Ok(None)
     }
@@ -133,7 +143,7 @@ impl Survey {
             same.into_iter().filter(|_| cover.end == End::Final).for_each(|it| *it = cover);
         }
         self.save(changes.covered.clone(), own, End::Open, parked)?;
-        (self.covered, self.stamp) = (Some(changes.covered), None);
+        (self.covered, self.stamp, self.has_gained) = (Some(changes.covered), None, true);
         for writer in others.into_iter().skip(WATCHED) {
             settled::remove_note(&self.dir, writer);
             let _ = self.dir.remove(&locks::own(writer));

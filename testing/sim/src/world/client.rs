@@ -264,8 +264,10 @@ impl World {
 
     /// After a failure, the client's next step tries again.
     fn read_news(&mut self, client: usize) {
-        if self.with_store(client, |store, process| store.look(process).is_ok()) == Some(true) {
-            self.step_client(client, |core, _| core.note_news_read());
+        let read =
+            self.with_store(client, |store, process| store.look(process)?.let_requests_pass());
+        if let Some(Ok(())) = read {
+            self.step_client(client, |_, _| ());
         }
     }
 

@@ -103,8 +103,8 @@ impl<'a> Report<'a> {
                 None = stop.within(pending::<()>()) => break,
                 Some(job) = endings.next(), if saves.len() < SAVES_AT_ONCE => {
                     match job {
-                        Err(error @ (Error::NotLeft(id, _) | Error::CancelNotLeft(id, _))) => {
-                            self.print_not_left(client.job(id).await?, error)?;
+                        Err(error @ (Error::NotLeft(id, _) | Error::CancelNotLeft(id, _) | Error::Withheld(id, _))) => {
+                            self.print_stuck(client.job(id).await?, error)?;
                         }
                         job => {
                             let job = job?;
@@ -258,7 +258,7 @@ impl<'a> Report<'a> {
         })
     }
 
-    fn print_not_left(&mut self, job: Job, error: Error) -> Result<()> {
+    fn print_stuck(&mut self, job: Job, error: Error) -> Result<()> {
         let (mut line, rows) = (serde_json::to_value(&job)?, self.followed.remove(&job.request));
         let rows = rows.expect("each followed job is collected once");
         self.fail(rows[0], &mut line, error.into());

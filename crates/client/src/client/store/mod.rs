@@ -230,6 +230,7 @@ impl<'a> Transaction<'a> {
         // A segment begins with the names that there are, and is silent on those that were removed.
         if self.outbox.moved && self.outbox.has_gap {
             state.core.forget_names();
+            state.core.check_all_again();
         }
         mem::take(&mut self.outbox.news).into_iter().for_each(|record| state.core.apply(record));
         state.take_events();
@@ -248,7 +249,11 @@ impl<'a> Transaction<'a> {
         for record in mem::take(&mut self.outbox.tail) {
             self.state().core.apply(record);
         }
-        self.merge()
+        self.merge()?;
+        if self.outbox.take_gained() {
+            self.state().core.check_all_again();
+        }
+        Ok(())
     }
 
     /// Frees what is history now. A job that is still followed may have ended in a part of the old

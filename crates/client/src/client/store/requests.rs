@@ -46,9 +46,14 @@ impl Transaction<'_> {
         let plan = self.plan(drafts)?;
         self.commit(plan.records)?;
         let mut state = self.state();
-        plan.jobs.iter().for_each(|job| state.send(*job));
-        state.core.note_news_read();
-        state.wake();
+        for &job in &plan.jobs {
+            state.send(job);
+            state.core.note_checked(job);
+        }
+        drop(state);
+        // They are saved whatever becomes of this, and the driver tries it again.
+        let _ = self.let_requests_pass();
+        self.state().wake();
         Ok(plan.jobs)
     }
 

@@ -63,6 +63,14 @@ impl Core {
         ahead
     }
 
+    pub(in crate::core) fn stop_leaving(&mut self, job: JobId) {
+        let Some(entry) = self.book.job(job) else { return };
+        if let Some(peer) = self.peers.get_mut(&entry.worker) {
+            peer.leaving.end(job, entry);
+            peer.leaving.withdraw(job, &self.book);
+        }
+    }
+
     /// Why the request does not fit its task, of which its user would otherwise hear days later.
     pub(in crate::core) fn misfit(&self, request: &Request) -> Option<String> {
         let task = self.book.worker(request.worker)?.task(request.task()?)?;

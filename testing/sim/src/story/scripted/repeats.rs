@@ -1,7 +1,7 @@
 //! When the same command may start its work anew.
 
 use crate::{Violation, story::Story, world::Who};
-use sealrun_client::core::{Draft, Given};
+use sealrun_client::core::{Draft, Fact, Given, Plan, Record};
 use sealrun_protocol::JobId;
 use std::time::Duration;
 
@@ -60,6 +60,30 @@ fn a_cancelled_request_that_expired_is_not_made_anew() -> Result<(), Violation> 
     };
     assert_eq!(repeat(false), job);
     assert_ne!(repeat(true), job);
+    Ok(())
+}
+
+/// The cancel is saved as another machine would, which has not seen the twin.
+#[test]
+fn an_open_client_stops_sending_the_twin_of_a_cancelled_request() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    story.world.switch_off(Who::Copy(0));
+    story.world.run_for(Duration::from_secs(600))?;
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
+    let first = Draft { lifetime_ms: Some(1000), ..draft.clone() };
+    let plan = story.world.command_beside(0, |it| it.plan(vec![first]));
+    let Plan { jobs, mut records } = plan.expect("nothing stops it");
+    let twin = story.world.submit(0, vec![draft.clone()])[0];
+    records.push(Record::Job(jobs[0], Fact::Cancel));
+    story.world.command_beside(0, |it| it.commit(records)).expect("the home is sound");
+    story.world.transact(0, |_| Ok(()));
+    story.world.run_for(Duration::from_secs(600))?;
+    story.world.switch_on(Who::Copy(0));
+    story.world.run_for(Duration::from_secs(600))?;
+    assert!(!story.world.checker.has_run(twin));
+    assert_eq!(story.world.submit(0, vec![Draft { again: true, ..draft }]), [twin]);
+    story.calm()?;
+    assert!(story.world.checker.has_run(twin));
     Ok(())
 }
 

@@ -1,0 +1,66 @@
+//! Why a request that was saved must not be sent after all.
+//!
+//! While it was pending here, the home's other machine may have given its key to a second worker, or
+//! cancelled the same work.
+
+use super::{Book, Core, Entry, Event};
+use sealrun_protocol::JobId;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error(
+        "its key was given to worker {worker} as job {job:.12}, which has not signed that it never started"
+    )]
+    Elsewhere { worker: String, job: JobId },
+    #[error("you cancelled job {0:.12}, which has the same key and work")]
+    Cancelled(JobId),
+}
+
+impl Book {
+    /// Whether it is a request from here that has no answer, and would start a job.
+    pub fn is_pending(&self, job: JobId) -> bool {
+        self.job(job).is_some_and(Entry::may_repeat)
+    }
+
+    /// Its key, unless its user has said that it is meant whatever else has that key.
+    pub fn guarded_key(&self, job: JobId) -> Option<&str> {
+        self.job(job).filter(|it| it.may_repeat() && !it.again)?.key.as_deref()
+    }
+
+    fn rival_elsewhere(&self, own: &Entry, key: &str) -> Option<Objection> {
+        let fleet_of = |it: &Entry| self.worker(it.worker)?.card.as_ref()?.fleet;
+        let is_marked = |it: &Entry| {
+            it.needed_key() || it.task().is_some_and(|task| self.requires_key(it.worker, task))
+        };
+        let is_rival = |it: &Entry| {
+            // A fleet gives the key to only one of the two, if both ask for it.
+            let is_apart = fleet_of(own).is_none_or(|fleet| fleet_of(it) != Some(fleet));
+            is_marked(own) && is_apart && self.may_consume(it, own.worker)
+                || it.task() == own.task() && is_marked(it) != is_marked(own)
+        };
+        let (job, it) = self
+            .alike_elsewhere(own.worker, key)
+            .find(|(job, it)| !it.again && is_rival(it) && self.may_have_run(*job, own.worker))?;
+        Some(Objection::Elsewhere { worker: self.name_of(it.worker), job })
+    }
+}
+
+impl Core {
+    /// The jobs with its [key](Book::guarded_key), at any worker, must be in the book.
+    pub fn objection(&self, job: JobId) -> Option<Objection> {
+        let (own, key) = self.book.job(job).zip(self.book.guarded_key(job))?;
+        let cancelled = || self.cancelled_twin(&own.request.as_ref()?.0).map(Objection::Cancelled);
+        self.book.rival_elsewhere(own, key).or_else(cancelled)
+    }
+
+    /// Only watches the job, until it is [tracked](Core::track) again.
+    pub fn withhold(&mut self, job: JobId, why: Objection) {
+        self.stop_leaving(job);
+        let Some(entry) = self.book.job_mut(job) else { return };
+        entry.objection = Some(why.into());
+        if let Some(peer) = self.peers.get_mut(&entry.worker) {
+            peer.withhold(job, entry);
+        }
+        self.events.push_back(Event::Changed(job));
+    }
+}
