@@ -93,6 +93,10 @@ pub enum Wish {
     Cancel(#[n(0)] Signed),
     #[n(3)]
     CancelId(#[n(0)] JobId),
+    /// The first request repeats the second for longer. The mirrors may have dropped that one, whose
+    /// ID is all that an administrator has to cancel.
+    #[n(4)]
+    Extends(#[n(0)] JobId, #[n(1)] JobId),
 }
 
 /// A mirror's answer to an item.

@@ -124,7 +124,9 @@ impl Left {
 
     fn push(&mut self, undecided: Undecided) {
         match undecided.wish {
-            Wish::Cancel(_) | Wish::CancelId(_) => self.cancels.push_back(undecided),
+            Wish::Cancel(_) | Wish::CancelId(_) | Wish::Extends(..) => {
+                self.cancels.push_back(undecided)
+            }
             Wish::Announce(..) | Wish::Submit(_) => self.due.push_back(undecided),
         }
     }
@@ -164,7 +166,7 @@ impl<D: Disk> Worker<D> {
                 true => self.left.cancels.pop_front().or_else(|| self.left.due.pop_front()),
                 false => None,
             };
-            let Some(undecided) = next else { break };
+            let Some(mut undecided) = next else { break };
             // Every cancel has been tried by now, so no request overtakes its own.
             if matches!(undecided.wish, Wish::Announce(..) | Wish::Submit(_))
                 && targets
@@ -178,6 +180,11 @@ impl<D: Disk> Worker<D> {
             if self.has_lapsed(self.left.items[&undecided.item].user.address()) {
                 self.left.lapsed.push(undecided);
                 continue;
+            }
+            if let Wish::Extends(job, first) = undecided.wish
+                && self.is_cancelled_by_fleet(first)
+            {
+                undecided.wish = Wish::CancelId(job);
             }
             match self.cannot_spend(&undecided)? {
                 true => self.left.deferred.push(undecided),
@@ -313,7 +320,9 @@ impl<D: Disk> Worker<D> {
         let (mut verifier, mut undecided, mut cancels) = (Verifier::new(user), 0, BTreeSet::new());
         for wish in wishes {
             let (job, inputs, key) = match &wish {
-                Wish::Announce(job, _) | Wish::CancelId(job) => (*job, None, None),
+                Wish::Announce(job, _) | Wish::CancelId(job) | Wish::Extends(job, _) => {
+                    (*job, None, None)
+                }
                 Wish::Submit(signed) | Wish::Cancel(signed) => {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
                     // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
@@ -398,7 +407,7 @@ impl<D: Disk> Worker<D> {
     fn hold_for_former_key(&mut self, user: Address, job: JobId, wish: &Wish) -> Result {
         let request = match wish {
             _ if self.state.grant_of(user).is_some() => return Ok(()),
-            Wish::Announce(..) | Wish::Submit(_) => return Ok(()),
+            Wish::Announce(..) | Wish::Submit(_) | Wish::Extends(..) => return Ok(()),
             Wish::Cancel(signed) => understood(signed)?,
             Wish::CancelId(_) => None,
         };
@@ -478,7 +487,7 @@ impl<D: Disk> Worker<D> {
                 self.submit(caller, signed.clone(), true)?
             }
             Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
-            Wish::CancelId(_) => return Ok(true),
+            Wish::CancelId(_) | Wish::Extends(..) => return Ok(true),
         }
         // A job that is being stored heeds a cancel only if that is stuck, so it is repeated.
         let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));

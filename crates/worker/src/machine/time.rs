@@ -189,12 +189,12 @@ impl<D: Disk> Worker<D> {
         self.hold_late_jobs()?;
         self.catch_up_with_a_lag();
         self.judge_late_jobs()?;
-        let skip = self.wrong_skip();
+        // It needs no quorum, since the reading with the jump is saved without one too.
+        if let Some(skip) = self.wrong_skip().filter(|_| self.can_record()) {
+            self.record(Record::Skip(skip))?;
+        }
         if !self.journal.can_commit(self.now) || !self.can_record() {
             return Ok(());
-        }
-        if let Some(skip) = skip {
-            self.record(Record::Skip(skip))?;
         }
         // The mirrors may share this machine's clock.
         if self.mode == Mode::Stopping && !mem::replace(&mut self.time.has_saved_stop, true) {

@@ -383,6 +383,9 @@ impl Core {
                 entry.made_ms.filter(|_| !cancels).map(|ms| now.wall_ms.saturating_sub(ms));
             cover.lifetime_ms = cover.lifetime_ms.max(steady(lifetime_ms + age_ms.unwrap_or(0)));
             (cover.epoch, cover.grant) = entry.terms().filter(|_| !cancels).unzip();
+            if matches!(wish, Wish::Submit(_)) {
+                wishes.extend(self.extended_by(entry).into_iter().map(|it| Wish::Extends(job, it)));
+            }
             wishes.push(wish);
             sealed.push(job);
         }
@@ -447,6 +450,26 @@ impl Core {
         fact.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
         self.events.push_back(Event::Changed(job));
         Some(())
+    }
+
+    /// This home's pending requests for the same key and work that expire sooner.
+    fn extended_by(&self, entry: &Entry) -> BTreeSet<JobId> {
+        let Some(((request, _), key)) = entry.request.as_ref().zip(entry.key.as_ref()) else {
+            return BTreeSet::new();
+        };
+        let is_shorter = |it: &Entry| {
+            it.is_open()
+                && it.receipt.is_none()
+                && it.request.as_ref().is_some_and(|(other, _)| {
+                    other.deadline_ms < request.deadline_ms
+                        && self.book.meaning(other) == self.book.meaning(request)
+                })
+        };
+        self.book
+            .keyed(entry.worker, key)
+            .filter(|(_, it)| is_shorter(it))
+            .map(|(job, _)| job)
+            .collect()
     }
 }
 
