@@ -9,8 +9,8 @@ reagent ran twice.
 **Cause.** The home compared a key with other workers' jobs only when it signed a new request.
 
 **Fix.** It also does so before any call sends a saved one. That needs one more fact, since a pair that was made with
-`--again` must still go. A process that is already sending the request goes on, and one that was left on the mirrors is
-out of the home's hands.
+`--again` must still go. A process that was already sending the request [was stopped later](../the-check-before-sending.md).
+One that was left on the mirrors is out of the home's hands.
 
 **Cost.** A pending request that an earlier version made with `--again` needs that once more.
 
