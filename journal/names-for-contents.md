@@ -16,7 +16,7 @@ Testers then [lost jobs](bugs/rsync-before-a-sheet-takes-its-jobs-out-of-the-hom
 | Rename at each sync, to `SEGMENT@LENGTH-CRC` | Built. |
 
 Any file with such a name has all the records that were acted on, so it does not matter which a tool keeps. Only unsynced statements may differ, and
-workers repeat those. An earlier name that comes back is deleted, once its checksum matches the start of the longer file. If it does not match, a
+workers repeat those. A result that is handed over is synced, since they do so for only a week. An earlier name that comes back is deleted, once its checksum matches the start of the longer file. If it does not match, a
 clone has written it, and it is read as one more segment. So cloned machines, and plain `rsync -a`, no longer lose requests either.
 
 The rest of the outbox still knows a segment by its number and writer, and `outbox/files.rs` finds its file. Files of earlier versions keep their names.
@@ -24,7 +24,8 @@ Their writers are named by other bytes of the same digest, so none is ever appen
 
 ## Details that needed care
 - A tool can replace the file during a turn, and Windows or a share may refuse to rename it. The open file is then copied to the new name.
-- A tool that writes in place can take back the unsynced tail under an open client. Each turn checks the last bytes that the previous one read.
+- A tool that writes in place can take back the unsynced tail under an open client. It keeps that tail in memory, checks it at each turn, and
+  [saves it again](bugs/an-open-client-drops-the-guard-of-a-job-whose-end-was-taken-back.md). Syncing every statement would also do, at three flushes for each.
 - An abridged segment keeps its name, and its header says that it is rightly shorter. Any other file that is shorter than its name is damaged.
 - A missing file needs evidence that is younger than itself, since a purge of old files would take a marker too. So manifests carry it. Going by
   every machine's manifest would refuse work whenever a manifest arrives before its segment, so that is done only for segments that no longer have a copy,

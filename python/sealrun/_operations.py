@@ -309,7 +309,7 @@ def _ended(client: BaseClient, check: bool) -> Callable[[Any], Job]:
 
 def _handed_over(client: BaseClient, job: Job) -> Job:
     """If the job's fields hold a small result whole, the home keeps that, and it is collected."""
-    if job.key and job.listed and not job.files and None not in (job.stdout, job.stderr):
+    if job.listed and not job.files and None not in (job.stdout, job.stderr):
         client._native.collected(job.job)
     job = _described(job)
     if job.over and job.key is None:

@@ -1,11 +1,13 @@
 //! A user's folder: `identity`, `relays.json`, the `outbox` and the `spool` of sealed inputs.
 
 use crate::{Error, Result, error::At};
+use itertools::Itertools;
 use sealrun_link::{LinkConfig, Reload};
 use sealrun_protocol::{Address, BlobId, Identity, Rng};
-use sealrun_storage::{create_private_dir, os, replace_file, sync_dir};
+use sealrun_storage::{create_private_dir, os, replace_file};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     env,
     fs::{self, File, TryLockError},
     io,
@@ -16,6 +18,8 @@ use std::{
 
 const IDENTITY: &str = "identity";
 const NEXT_IDENTITY: &str = "identity.next";
+/// `OLD/NEW` in this folder holds the key that replaced `OLD`. No other key ever has that name.
+const SUCCESSORS: &str = "successors";
 const RELAYS: &str = "relays.json";
 /// Stands for the whole home. Every release reads it first, and stops at a later one.
 const VERSION: u32 = 6;
@@ -81,8 +85,7 @@ impl Home {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let identity = read_identity(&dir.join(IDENTITY))?;
-        let identity = Arc::new(identity.ok_or_else(|| Error::NoHome(dir.into()))?);
+        let identity = Arc::new(present_identity(dir)?.ok_or_else(|| Error::NoHome(dir.into()))?);
         let file = RelaysFile::read(dir)?;
         if file.version < VERSION {
             // Keeps earlier releases out, before anything is saved that they would misread.
@@ -149,7 +152,7 @@ impl Home {
 
     /// Fails if another process has changed keys. Workers ignore the old one, and do not say why.
     pub fn check_identity(&self) -> Result<()> {
-        match read_identity(&self.dir.join(IDENTITY)) {
+        match present_identity(&self.dir) {
             Ok(Some(present)) if present.address() != self.address() => Err(Error::Replaced),
             _ => Ok(()),
         }
@@ -185,12 +188,16 @@ impl Home {
     }
 
     /// Ends a rotation. The old key is kept, since a worker's backup may still be sealed to it.
-    pub(crate) fn adopt_next_identity(&self) -> Result<()> {
+    pub(crate) fn adopt(&self, next: &Identity) -> Result<()> {
         let _lock = self.lock()?;
-        let retired = self.retired(self.address());
-        replace_file(&retired, self.identity.to_text().as_bytes()).at(&retired)?;
-        os::rename(&self.dir.join(NEXT_IDENTITY), &self.dir.join(IDENTITY)).at(&self.dir)?;
-        sync_dir(&self.dir).at(&self.dir)
+        write_identity(&self.retired(self.address()), &self.identity)?;
+        let successors = successors_dir(&self.dir, self.address());
+        create_private_dir(&successors).at(&successors)?;
+        write_identity(&successors.join(next.address().to_string()), next)?;
+        write_identity(&self.dir.join(IDENTITY), next)?;
+        // If it stays, it is passed over.
+        let _ = fs::remove_file(self.dir.join(NEXT_IDENTITY));
+        Ok(())
     }
 }
 
@@ -202,8 +209,42 @@ pub(crate) fn lock(dir: &Path) -> Result<File> {
 
 fn new_identity(path: &Path) -> Result<Identity> {
     let identity = Identity::generate(&mut Rng::system());
-    replace_file(path, identity.to_text().as_bytes()).at(path)?;
-    Ok(identity)
+    write_identity(path, &identity).map(|()| identity)
+}
+
+fn write_identity(path: &Path, identity: &Identity) -> Result<()> {
+    replace_file(path, identity.to_text().as_bytes()).at(path)
+}
+
+/// A synchroniser or a restore can put a key that was replaced back into `identity`.
+fn present_identity(dir: &Path) -> Result<Option<Identity>> {
+    let (path, mut replaced) = (dir.join(IDENTITY), BTreeSet::new());
+    let Some(mut identity) = read_identity(&path)? else { return Ok(None) };
+    while let Some(next) = successor(dir, identity.address())
+        && replaced.insert(identity.address())
+    {
+        identity = next;
+    }
+    // Only for whoever backs that file up, or copies it to another machine.
+    if !replaced.is_empty()
+        && let Ok(handle) = os::dir_lock_file(dir)
+        && os::try_lock(&handle).is_ok()
+    {
+        let _ = write_identity(&path, &identity);
+    }
+    Ok(Some(identity))
+}
+
+/// `None` also if two machines have each replaced the key, since nothing here says which has the grants.
+fn successor(dir: &Path, key: Address) -> Option<Identity> {
+    let keys = fs::read_dir(successors_dir(dir, key)).ok()?.flatten().filter_map(|file| {
+        read_identity(&file.path()).ok()?.filter(|it| file.file_name() == *it.address().to_string())
+    });
+    keys.exactly_one().ok()
+}
+
+fn successors_dir(dir: &Path, key: Address) -> PathBuf {
+    dir.join(SUCCESSORS).join(key.to_string())
 }
 
 fn read_identity(path: &Path) -> Result<Option<Identity>> {

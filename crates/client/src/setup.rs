@@ -136,7 +136,7 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
         }
     }
     old.close().await?;
-    home.adopt_next_identity()?;
+    home.adopt(&next.identity())?;
     let new = Client::open_with(next, Options::default()).await?;
     for worker in &workers {
         // For the new grant. If this fails, the next submission asks again.

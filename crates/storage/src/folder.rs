@@ -6,7 +6,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 /// Every call may block. A change of names may be lost until [`Folder::sync_names`].
@@ -85,6 +85,9 @@ pub trait OpenFile: Send {
 
     /// A hint to start writing the file out, and then to drop it from the cache.
     fn evict(&self) {}
+
+    /// Tries to date the file so that any other passes for newer.
+    fn date_back(&self) {}
 }
 
 /// How a call reaches the disk.
@@ -200,6 +203,11 @@ impl Folder for RealFolder {
 }
 
 impl OpenFile for File {
+    fn date_back(&self) {
+        // 1985, which every file system can store.
+        let _ = self.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(500_000_000));
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

@@ -9,7 +9,7 @@ use crate::{
 };
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    BlobId, JobId, Rng,
+    BlobId, Hash, JobId, Rng,
     blob::Shape,
     job::{Blob, Payload},
     limits::{MAX_INLINE_BYTES, MAX_LIFETIME_MS},
@@ -194,6 +194,24 @@ fn sweep_scratch(dir: &Path) {
         if path.metadata().is_ok_and(|file| file.len() > 0) {
             drop(Spool::take(path));
         }
+    }
+}
+
+/// Deletes inputs that their worker has no more use for, which a synchroniser may have brought back.
+pub fn sweep_done(home: &Home, transaction: &mut Transaction) {
+    let files = fs::read_dir(home.spool_dir()).into_iter().flatten().flatten();
+    let files = Vec::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+    let recall = |blob: &BlobId| transaction.recall_tagged(Hash::of(&blob.0));
+    if files.is_empty() || files.iter().try_for_each(recall).is_err() {
+        return;
+    }
+    let mut is_done = BTreeMap::new();
+    for (blob, fate) in transaction.state().core.book().jobs().iter().filter_map(|it| it.1.inputs())
+    {
+        *is_done.entry(blob.id).or_insert(true) &= fate == InputUse::Done;
+    }
+    for blob in files.into_iter().filter(|blob| is_done.get(blob) == Some(&true)) {
+        let _ = fs::remove_file(home.spool(blob));
     }
 }
 

@@ -22,6 +22,8 @@ pub struct State {
     pub unsaved: Vec<Record>,
     /// The jobs of such records that could not be written. The outbox may lack their outcomes.
     pub lost_news: BTreeSet<JobId>,
+    /// The unsynced records that the last turn read without the lock. The next must read them again.
+    pub(super) glimpsed: Vec<Record>,
     /// Results that the user has been given, and that wait for a turn at the outbox.
     pub handed: Vec<(JobId, Handed)>,
     /// Jobs whose ends the user has been given, after they had left the book. They wait likewise.
@@ -63,6 +65,7 @@ impl State {
             core,
             unsaved: Vec::new(),
             lost_news: BTreeSet::new(),
+            glimpsed: Vec::new(),
             handed: Vec::new(),
             seen: Vec::new(),
             has_collected: false,

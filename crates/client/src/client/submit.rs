@@ -425,6 +425,7 @@ impl Client {
             again,
             leave,
             intent,
+            wants_files: out.is_some(),
             spread: spec.spread,
             ..Draft::new(worker, Action::Run(task))
         };

@@ -45,6 +45,9 @@ impl Client {
                     return Err(Error::Locked(shared.home.dir().into()));
                 }
                 let value = work(&mut transaction);
+                if transaction.is_in_new_segment() {
+                    spool::sweep_done(&shared.home, &mut transaction);
+                }
                 if let Err(error) = transaction.roll_if_due(|book| spool::sweep(&shared.home, book))
                 {
                     tracing::warn!(%error, "cannot tidy the outbox");

@@ -82,7 +82,8 @@ impl Client {
         drop(state);
         let all =
             unnamed.into_iter().map(|(at, is_removed)| (self.describe(at, false), is_removed));
-        all.filter(|(worker, _)| worker.allowed).collect()
+        // Another key's card does not say whether this one has a grant.
+        all.filter(|(it, _)| it.allowed || self.state().core.has_others_card(it.address)).collect()
     }
 
     /// The named workers, as saved. None is asked, so none is [online](Worker::online).

@@ -31,7 +31,7 @@ pub enum InputUse {
 impl Core {
     /// The record that makes the job's result collected, unless it is already, or cannot be.
     pub fn plan_collection(&self, job: JobId, how: Handed) -> Option<Record> {
-        let entry = self.book.job(job).filter(|entry| entry.is_awaited() && !entry.saved)?;
+        let entry = self.book.job(job).filter(|entry| entry.has_ended() && !entry.saved)?;
         let fact = match how {
             Handed::Saved => Fact::Saved,
             Handed::Shown if entry.blob().is_none() && !entry.shown => Fact::Shown,
@@ -66,10 +66,13 @@ impl Entry {
         Some((blob, fate))
     }
 
-    /// Whether it has an outcome whose collection matters: a keyed one is kept until then, and the
+    fn has_ended(&self) -> bool {
+        matches!(self.verdict(), Some(Verdict::Ended(_)))
+    }
+
+    /// Whether it has an outcome whose collection is reported: a keyed one is kept until then, and the
     /// user is warned before a large one expires.
     fn is_awaited(&self) -> bool {
-        let has_ended = matches!(self.verdict(), Some(Verdict::Ended(_)));
-        has_ended && (self.key.is_some() || self.blob().is_some())
+        self.has_ended() && (self.key.is_some() || self.blob().is_some())
     }
 }

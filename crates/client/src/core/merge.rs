@@ -20,11 +20,8 @@ impl Book {
         let own = self.workers().flat_map(|(address, pinned)| pinned.records(address));
         own.chain(records).for_each(|record| theirs.apply(record));
         let (mut news, mut names) = (Vec::new(), self.names().clone());
-        // By the worker's clock, which is the same for both.
-        let date = |it: &Pinned| (it.card.as_ref().map(|card| card.time_ms), !it.tasks.is_empty());
         for (address, pinned) in theirs.workers() {
-            let own = self.worker(address);
-            if own.is_none_or(|own| date(own) < date(pinned)) {
+            if self.worker(address).is_none_or(|own| own.gives_way_to(pinned)) {
                 news.extend(Pinned { is_removed: false, ..pinned.clone() }.records(address));
             }
         }
@@ -46,5 +43,18 @@ impl Book {
         });
         news.extend(removed.map(|(address, _)| Record::Removed(address)));
         news
+    }
+}
+
+impl Pinned {
+    /// The later stands, by the worker's clock. But that one key has no grant says nothing of another's,
+    /// and a machine may go on asking with a key that has been replaced.
+    fn gives_way_to(&self, other: &Self) -> bool {
+        let keys_differ = self.card_holder.zip(other.card_holder).is_some_and(|(a, b)| a != b);
+        let rank = |it: &Self| {
+            let card = it.card.as_ref().map(|it| (keys_differ && it.grant.is_some(), it.time_ms));
+            (card, !it.tasks.is_empty())
+        };
+        rank(self) < rank(other)
     }
 }

@@ -35,6 +35,8 @@ pub struct Draft {
     pub again: bool,
     /// It may be [left](Core::leave), and so lives for 7 days by default.
     pub leave: bool,
+    /// Its result is to be saved. See [`Fact::Unsaved`].
+    pub wants_files: bool,
     pub intent: Option<Hash>,
     /// Of the set that it belongs to, which is by default all that is planned with it.
     pub spread: Option<Spread>,
@@ -154,6 +156,7 @@ impl Draft {
             lifetime_ms,
             again,
             leave: false,
+            wants_files: false,
             spread: None,
             intent,
         }
@@ -185,9 +188,10 @@ impl Core {
         let (reagents, mut outdone) = (self.reagents(&drafts), Vec::new());
         let (spread, moves) = (Spread::of_drafts(&drafts), self.check_moves(&drafts));
         let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
+        let mut unsaved = Vec::new();
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
-            let Draft { again, intent, leave, borrows_inputs, .. } = draft;
+            let Draft { again, intent, leave, borrows_inputs, wants_files, .. } = draft;
             let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
             let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
             let possible = (!again).then(|| self.possible_consumer(&draft, &spread)).flatten();
@@ -274,6 +278,7 @@ impl Core {
             }
             jobs.push(job);
             bodies.push(body);
+            unsaved.extend((wants_files && name.is_none()).then_some(job));
             fresh.push((job, intent.filter(|_| !keyed), request.action == Action::CancelKey));
         }
         // The other errors say more.
@@ -287,6 +292,7 @@ impl Core {
         }
         records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
         records.extend(insisted.into_iter().map(|job| Record::Job(job, Fact::Again)));
+        records.extend(unsaved.into_iter().map(|job| Record::Job(job, Fact::Unsaved)));
         Ok(Plan { jobs, records })
     }
 

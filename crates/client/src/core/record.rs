@@ -125,11 +125,12 @@ pub enum Fact {
 
 impl Record {
     /// Whether it must be synced, with all before it, before it is acted on. Nobody could supply
-    /// it again, or it lets a worker drop a result that only the outbox has.
+    /// it again, or it says that the user has a result, which a worker repeats only for a while.
     pub fn is_vital(&self) -> bool {
+        let Self::Job(_, fact) = self else { return matches!(self, Self::Name(..)) };
         matches!(
-            self,
-            Self::Name(..) | Self::Job(_, Fact::Request { .. } | Fact::Cancel | Fact::Shown)
+            fact,
+            Fact::Request { .. } | Fact::Cancel | Fact::Shown | Fact::Saved | Fact::Unsaved
         )
     }
 
@@ -151,8 +152,9 @@ impl Record {
         let mut tags = vec![Hash(job.0)];
         match fact {
             Fact::Request { signed, intent, .. } => {
-                if let Ok(Request { worker, key: Some(key), .. }) = codec::decode(&signed.body) {
-                    tags.extend(filing_tags(worker, &key));
+                if let Ok(Request { worker, key, inputs, .. }) = codec::decode(&signed.body) {
+                    tags.extend(key.iter().flat_map(|key| filing_tags(worker, key)));
+                    tags.extend(inputs.iter().filter_map(|it| Some(Hash::of(&it.blob()?.id.0))));
                 }
                 tags.extend(intent);
             }

@@ -28,6 +28,7 @@ mod survey;
 mod syncing;
 #[cfg(test)]
 mod tests;
+mod unnamed;
 
 pub use contention::Contention;
 pub use history::History;
@@ -49,6 +50,7 @@ use std::{
     sync::Arc,
 };
 use survey::{Changes, Survey};
+use unnamed::Unnamed;
 
 pub struct Outbox {
     dir: Arc<Files>,
@@ -63,6 +65,7 @@ pub struct Outbox {
     len: u64,
     /// That part, as it was at the end of the last turn.
     read: Option<Extent>,
+    unnamed: Unnamed,
     jobs: HashSet<JobId>,
     history: Option<History>,
     parked: Option<Arc<[Parked]>>,
@@ -124,6 +127,7 @@ impl Outbox {
             has_gap: false,
             orphans: Vec::new(),
             read: None,
+            unnamed: Unnamed::default(),
             contention,
         })
     }
@@ -164,7 +168,8 @@ impl Outbox {
         }
     }
 
-    fn move_to(&mut self, name: Name, writer: Writer) -> Result<()> {
+    /// Returns what was kept of the segment that it leaves.
+    fn move_to(&mut self, name: Name, writer: Writer) -> Result<Unnamed> {
         self.unlock_segment()?;
         (self.segment, self.standby) =
             (Segment::edit(&self.dir, &name)?, Standby::open(&self.dir, writer)?);
@@ -172,7 +177,7 @@ impl Outbox {
         (self.name, self.writer, self.len, self.history) = (name, writer, HEADER_BYTES, None);
         (self.parked, self.read, self.has_gap) = (None, None, true);
         self.jobs.clear();
-        Ok(())
+        Ok(std::mem::take(&mut self.unnamed))
     }
 
     fn note(&mut self, records: &[Record]) {
@@ -230,13 +235,16 @@ impl<'a> Locked<'a> {
         // In this order, since a roll closes the header before it makes the successor.
         let is_overtaken = self.outbox.successor().is_ok_and(|it| it.is_some());
         let header = self.outbox.segment.header();
+        if header.is_ok() && !self.outbox.unnamed.are_in(&self.outbox.segment) {
+            return self.follow_replacement().map(|()| None);
+        }
         // A segment that was repaired has been replaced too, whatever its header says.
         if !header.as_ref().is_ok_and(|header| !header.closed)
             && let Some(name) = self.outbox.successor()?
         {
             let is_next = is_same && name == self.outbox.name.next();
             self.finish_segment(header.ok().filter(|_| is_next));
-            return self.outbox.move_to(name, self.outbox.writer).map(|()| None);
+            return self.outbox.move_to(name, self.outbox.writer).map(|_| None);
         }
         if is_same && !is_overtaken {
             Ok(Some(header))
@@ -258,15 +266,18 @@ impl<'a> Locked<'a> {
     pub fn append(&mut self, records: &[Record]) -> Result<()> {
         assert!(self.is_held, "only the lock's holder writes");
         let (mut bytes, start, mut large) = (Vec::new(), self.outbox.len, Large::new());
+        let mut offsets = Vec::with_capacity(records.len());
         for record in records {
             let at = start + bytes.len() as u64;
+            offsets.push(at);
             large.extend(locate(&self.outbox.dir, &self.outbox.name, at, record));
             segment::frame(record, &mut bytes);
         }
         let end = start + bytes.len() as u64;
         let Segment { file, path, .. } = &self.outbox.segment;
         let mut saved = file.write(start, &bytes, Access::Cached).at(path);
-        if records.iter().any(Record::is_vital) {
+        let is_long = end > self.outbox.segment.named_len() + unnamed::MAX_BYTES;
+        if is_long || records.iter().any(Record::is_vital) {
             saved = saved.and_then(|()| self.outbox.sync(end));
         }
         if saved.is_err() {
@@ -277,6 +288,8 @@ impl<'a> Locked<'a> {
             let _ = segment.file.resize(start);
             return saved;
         }
+        let Outbox { unnamed, segment, .. } = &mut *self.outbox;
+        offsets.into_iter().zip(records).for_each(|(at, it)| unnamed.note(segment, at, it));
         self.outbox.len = end;
         self.outbox.note(records);
         self.large.extend(large);
@@ -377,7 +390,9 @@ impl<'a> Locked<'a> {
     }
 
     fn take_in(&mut self, records: Vec<(u64, Record)>, end: u64) {
-        let (earlier, Outbox { dir, name, .. }) = (self.news.len(), &*self.outbox);
+        let earlier = self.news.len();
+        let Outbox { dir, name, unnamed, segment, .. } = &mut *self.outbox;
+        records.iter().for_each(|(at, it)| unnamed.note(segment, *at, it));
         self.large.extend(records.iter().filter_map(|(at, it)| locate(dir, name, *at, it)));
         self.news.extend(records.into_iter().map(|(_, record)| record));
         self.outbox.len = end;

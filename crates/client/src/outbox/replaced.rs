@@ -1,7 +1,7 @@
 //! A tool that synchronises or restores a home puts other files in place of those that a process has
 //! open. What the process then wrote to its own would be seen by nobody, and so stop no second run.
 
-use super::{HEADER_BYTES, Locked, Outbox, Segment, Writer, begin};
+use super::{HEADER_BYTES, Header, Locked, Outbox, Segment, Writer, begin};
 use crate::{Error, Result, core::Record};
 use sealrun_protocol::{Hash, codec};
 use sealrun_storage::os::lacks_descriptors;
@@ -28,14 +28,15 @@ impl Locked<'_> {
     /// Moves to the newest segment, with the records of the one that was replaced.
     pub(super) fn follow_replacement(&mut self) -> Result<()> {
         let Outbox { segment, dir, contention, .. } = &*self.outbox;
-        let records = segment.scan(HEADER_BYTES, segment.header()?)?.records;
+        // It may have been cut. Whether that is damage is for the file that now has its name to say.
+        let records = segment.scan(HEADER_BYTES, Header::default())?.records;
         if dir.segments()?.is_empty() {
             return Err(Error::NoHome(dir.path().into()));
         }
         // The folder itself may be another.
         let writer = Writer::of(dir)?;
-        self.outbox.move_to(begin(dir, writer, contention)?, writer)?;
-        let records = records.into_iter().map(|(_, record)| record);
+        let unnamed = self.outbox.move_to(begin(dir, writer, contention)?, writer)?;
+        let records = records.into_iter().chain(unnamed.into_records()).map(|(_, record)| record);
         self.outbox.orphans.extend(records.filter(|record| record.job().is_some()));
         self.has_gap = true;
         Ok(())

@@ -84,6 +84,11 @@ impl Segment {
         self.path.file_name().unwrap_or_default().to_string_lossy().into()
     }
 
+    /// How much of it no tool can take back.
+    pub fn named_len(&self) -> u64 {
+        self.content.map_or(0, |it| it.len)
+    }
+
     pub fn note_name(&mut self, file: &str) {
         self.path.set_file_name(file);
         self.content = Content::of(file);
@@ -127,7 +132,7 @@ impl Segment {
     pub fn header(&self) -> Result<Header> {
         let mut bytes = [0; HEADER_BYTES as usize];
         match self.file.read(0, &mut bytes, Cached) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(self.damaged(0)),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(self.cut_short(0)),
             read => read.at(&self.path),
         }?;
         let fields = checksum::verify(&bytes, crc32_le).filter(|fields| fields.starts_with(MAGIC));
@@ -187,7 +192,9 @@ impl Segment {
                 break;
             }
         }
-        if end < header.synced {
+        if len < header.synced.min(self.named_len()) {
+            return Err(self.cut_short(end));
+        } else if end < header.synced {
             return Err(self.damaged(end));
         }
         Ok(Scan { records: Vec::new(), end, is_torn: end < len })
@@ -219,7 +226,7 @@ impl Segment {
         let promised = self.header().map(|header| header.synced).unwrap_or_else(|_| {
             // Without the header, nothing may say how much more there was.
             lost += HEADER_BYTES;
-            self.content.map_or(0, |it| it.len)
+            self.named_len()
         });
         Ok((records, lost + promised.saturating_sub(HEADER_BYTES + log.len() as u64)))
     }
@@ -236,6 +243,12 @@ impl Segment {
 
     pub fn damaged(&self, offset: u64) -> Error {
         Error::Damaged { path: self.path.clone(), offset }
+    }
+
+    /// A copy that broke off is newer than the whole file, and so would be put over it.
+    fn cut_short(&self, offset: u64) -> Error {
+        self.file.date_back();
+        self.damaged(offset)
     }
 
     fn unreadable(&self, what: String) -> Error {

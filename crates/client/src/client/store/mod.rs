@@ -232,6 +232,10 @@ impl<'a> Transaction<'a> {
             state.core.forget_names();
             state.core.check_all_again();
         }
+        let glimpsed = mem::replace(&mut state.glimpsed, self.outbox.tail.clone());
+        if self.outbox.news.iter().chain(&self.outbox.tail).take(glimpsed.len()).ne(&glimpsed) {
+            state.lost_news.extend(glimpsed.iter().filter_map(Record::job));
+        }
         mem::take(&mut self.outbox.news).into_iter().for_each(|record| state.core.apply(record));
         state.take_events();
         let unsaved = self.outbox.is_held.then(|| mem::take(&mut state.unsaved));

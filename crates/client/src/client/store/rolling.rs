@@ -26,6 +26,11 @@ impl Transaction<'_> {
         (*self.next_count_bytes, self.is_last) = (0, true);
     }
 
+    /// Whether this is the process's first turn at the newest segment.
+    pub fn is_in_new_segment(&self) -> bool {
+        self.outbox.moved
+    }
+
     /// Ends the turn. `sweep` is called before a roll, while the book has every job that is live.
     pub fn roll_if_due(mut self, sweep: impl FnOnce(&Book)) -> Result<()> {
         if self.is_last

@@ -12,7 +12,7 @@ use sealrun_protocol::{
     job::{Outcome, State, Statement, Verdict},
     signed::Signed,
 };
-use sealrun_storage::fake::FakeDisk;
+use sealrun_storage::{fake::FakeDisk, folder::Access};
 use std::sync::Arc;
 
 const WAYS: [Option<Handed>; 3] = [Some(Handed::Saved), Some(Handed::Shown), None];
@@ -83,5 +83,53 @@ fn a_part_of_another_machines_segment_is_not_shortened() -> Result<()> {
     other.turn(day(31), |_| Ok(()))?;
     tool.copy_all();
     assert!(Program::start(&disks[0], &user, dice.rng()).turn(day(31), |it| is_kept(it, 1))?);
+    Ok(())
+}
+
+/// The result puts the segments back as they are now, as a tool does that writes in place.
+fn copy_segments(disk: &FakeDisk) -> impl FnOnce() + use<> {
+    let folder = outbox(disk);
+    let segments = folder.names().unwrap().into_iter().filter(|it| it.contains('@'));
+    let copies = Vec::from_iter(segments.map(|it| (folder.read(&it).unwrap(), it)));
+    move || {
+        for (bytes, name) in copies {
+            let file = folder.create(&name).unwrap();
+            file.resize(0).and_then(|()| file.write(0, &bytes, Access::Cached)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_result_that_was_handed_over_is_not_taken_back() -> Result<()> {
+    for how in [Handed::Saved, Handed::Shown] {
+        let (disk, mut dice) = (FakeDisk::new(), Dice::new(0));
+        let user = Arc::new(Identity::generate(&mut dice.rng()));
+        let mut start = || Program::start(&disk, &user, dice.rng());
+        let (mut first, put_back) = (start(), copy_segments(&disk));
+        first.turn(day(0), |it| end(it, &user, 0, Some(how)))?;
+        put_back();
+        assert!(start().turn(day(0), |it| is_kept(it, 0))?);
+    }
+    Ok(())
+}
+
+/// It has written that outcome or read it, and another program may roll before its next turn.
+#[test]
+fn an_open_program_saves_an_outcome_again_that_was_taken_back() -> Result<()> {
+    for (has_written, later_jobs) in [(true, 0), (false, 0), (true, 1), (true, 2), (false, 4)] {
+        let (disk, mut dice) = (FakeDisk::new(), Dice::new(0));
+        let user = Arc::new(Identity::generate(&mut dice.rng()));
+        let mut start = || Program::start(&disk, &user, dice.rng());
+        let (mut open, mut other, put_back) = (start(), start(), copy_segments(&disk));
+        let writer = if has_written { &mut open } else { &mut other };
+        writer.turn(day(0), |it| end(it, &user, 0, None))?;
+        assert!(open.turn(day(0), |it| is_kept(it, 0))?);
+        put_back();
+        (1..=later_jobs).try_for_each(|n| start().turn(day(0), |it| end(it, &user, n, None)))?;
+        open.turn(day(0), |_| Ok(()))?;
+        for number in 0..=later_jobs {
+            assert!(start().turn(day(0), |it| is_kept(it, number))?);
+        }
+    }
     Ok(())
 }

@@ -6,7 +6,7 @@ use sealrun_client::{
     core::{Core, Draft, Record},
     store::{Outbox, Process, State, Store, Transaction, repair},
 };
-use sealrun_protocol::{Identity, JobId, Now, Rng};
+use sealrun_protocol::{GrantId, Identity, JobId, Now, Rng, message::Card};
 use sealrun_storage::{fake::FakeDisk, folder::Folder};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -320,6 +320,32 @@ fn a_tool_that_misses_a_renamed_segment_brings_its_jobs_or_stops_the_home() -> R
             Err(Error::Incomplete(_)) if meanwhile > 1 => {}
             checked => checked.unwrap(),
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
+    let (disk, mut dice) = (FakeDisk::new(), Dice::new(0));
+    let [new, old, worker] = [(); 3].map(|()| Arc::new(Identity::generate(&mut dice.rng())));
+    let (disks, at) = ([disk.copy(), disk], worker.address());
+    let now = Now { wall_ms: 0, tick: Default::default() };
+    let mut tool = Tool::new(disks.iter().map(outbox), true);
+    for (time_ms, user, grant) in [(0, &new, Some(GrantId([1; 16]))), (1, &old, None)] {
+        let (epoch, mirrors, wants_keys, waiting, fleet) = Default::default();
+        let card = Card { epoch, time_ms, grant, mirrors, wants_keys, waiting, fleet };
+        let records = vec![
+            Record::Worker(worker.public().clone()),
+            Record::Card(at, card, 0, None),
+            Record::CardHolder(at, user.address()),
+        ];
+        Program::start(&disks[time_ms as usize], user, dice.rng())
+            .turn(now, |it| it.commit(records))?;
+    }
+    tool.copy_all();
+    for disk in &disks {
+        let mut program = Program::start(disk, &new, dice.rng());
+        assert!(!program.turn(now, |it| Ok(it.state().core.has_others_card(at)))?);
     }
     Ok(())
 }

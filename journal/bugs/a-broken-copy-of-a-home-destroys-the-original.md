@@ -1,0 +1,20 @@
+# A broken copy of a home destroyed the original
+
+**Found by** a model that tested the clients.
+
+**How it showed.** `cp` broke off within a segment, and the laptop said `damaged_outbox`. `rsync -au` in both directions
+then put the half file over the whole one.
+
+**Cause.** The half file had the whole one's name, and a later time.
+
+**Fix.** Whoever finds a segment shorter than its name dates it back, so the next synchronisation mends it. Moving it
+aside would be unsafe, since some tools pass a deletion on.
+
+**What is left.** If the synchronisation comes before any command on the laptop, no code of ours runs, and the tool still
+destroys the file. The damage is reported, and `repair` mends a writer's last two segments from their copies. To cover the
+others would take a copy of every segment, or dates in the future. Neither was built.
+
+**Cost.** A purge of old files would take a segment that is cut short, and not yet repaired.
+
+**Tests.** `testing/regressions/client/a-broken-copy-of-a-home-destroys-the-original.py`, and for what is left,
+`testing/regressions/limits/rsync-puts-an-unread-half-copy-over-the-whole-segment.py`.
