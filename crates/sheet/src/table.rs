@@ -83,10 +83,11 @@ pub fn read(
 
 fn flaw_in_header(table: &Table) -> Option<(usize, &'static str)> {
     // An open quote takes in the rows up to the next one. If that is in another column, the header's
-    // width gives it away. A heading that is merely wrapped has fewer separators than those rows.
+    // width gives it away. A heading that is merely wrapped has fewer separators, or spaces after them.
     let holds_rows = |(column, cell): (usize, &String)| {
         cell.split_once('\n').is_some_and(|(_, below)| {
-            below.matches(char::from(table.separator)).count() >= column.max(1)
+            let cells = below.split(char::from(table.separator)).skip(1);
+            cells.filter(|it| !it.starts_with(' ') || below.contains('"')).count() >= column.max(1)
         })
     };
     let open = table.header.cells.iter().enumerate().position(holds_rows);

@@ -161,7 +161,9 @@ async fn shake_hands(
             Some(Progress::Waiting) => {}
             Some(Progress::Joined(member)) => return Ok((socket, member)),
             Some(Progress::Twin) => {
-                shared.is_twin.store(true, Ordering::Relaxed);
+                // One that has never joined is no copy, and only waits for that other to stop.
+                let has_joined = shared.hub.with(|router, _| !router.membership().peers.is_empty());
+                shared.is_twin.store(has_joined, Ordering::Relaxed);
                 return Err(io::Error::other(Refusal::Twin));
             }
             Some(Progress::Refused(reason)) => return Err(io::Error::other(reason)),

@@ -376,7 +376,7 @@ impl<D: Disk> Worker<D> {
             && self.may_have_forgotten(request)
             && known.phase != Phase::Accepted;
         let from_ms = if may_be_rerun { made_ms(request.deadline_ms) } else { request.deadline_ms };
-        Ok((may_be_rerun || self.has_surely_passed(from_ms))
+        Ok((may_be_rerun || self.state.has_passed(from_ms))
             && self.accepted(job, known)?.time_ms()? >= from_ms)
     }
 

@@ -15,7 +15,7 @@ use crate::state::{
     clock::Skip,
     record::{Hold, Record},
 };
-use sealrun_protocol::{Address, limits::MAX_SKEW_MS};
+use sealrun_protocol::{Address, Now, limits::MAX_SKEW_MS};
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -47,6 +47,15 @@ pub struct Time {
     caught_up_ms: u64,
     /// The part of that since the leads were last right.
     made_up_ms: u64,
+    catch_up: Option<CatchUp>,
+}
+
+/// The last time that worker time followed the mirrors' clocks while running.
+struct CatchUp {
+    span: Skip,
+    at: Now,
+    /// From before it.
+    leads: BTreeMap<Address, i64>,
 }
 
 /// The last jump ahead of this machine's clock.
@@ -104,7 +113,10 @@ impl<D: Disk> Worker<D> {
             tracing::warn!(lag_ms, "by its mirrors' clocks, this machine's has stood still");
             self.time.caught_up_ms += lag_ms;
             self.time.made_up_ms += lag_ms;
-            self.state.clock.raise_to(self.state.clock.time_ms() + lag_ms);
+            let span = Skip { to_ms: self.state.clock.time_ms() + lag_ms, len_ms: lag_ms };
+            self.time.catch_up =
+                Some(CatchUp { span, at: self.now, leads: self.state.leads.clone() });
+            self.state.clock.raise_to(span.to_ms);
             self.state.clock.advance(self.now);
         }
     }
@@ -169,8 +181,9 @@ impl<D: Disk> Worker<D> {
         let jumps = self.state.clock.last_jump().zip(self.time.jump.as_ref());
         let is_denied =
             jumps.is_some_and(|(Skip { to_ms, len_ms }, Jump { denied_ms, seen_at, .. })| {
-                let time_ms =
-                    self.state.time_for(deadline_ms).saturating_sub(len_ms.min(*denied_ms));
+                let open_ms =
+                    len_ms.min(*denied_ms).saturating_sub(self.state.clock.skipped_to(to_ms));
+                let time_ms = self.state.time_for(deadline_ms).saturating_sub(open_ms);
                 (is_left || self.now.tick < *seen_at + CORRECTION)
                     && (time_ms + 1..to_ms).contains(&deadline_ms)
                     && self.state.has_passed(deadline_ms)
@@ -179,7 +192,7 @@ impl<D: Disk> Worker<D> {
         is_denied || self.may_be_late_for(deadline_ms)
     }
 
-    /// A cancel expires only then, since nothing is lost by obeying it sooner than the clocks agree.
+    /// Until then a cancel spends its key, since its request may yet be accepted.
     pub(super) fn has_surely_passed(&self, deadline_ms: u64) -> bool {
         self.state.has_passed(deadline_ms) && !self.may_be_early_for(deadline_ms, true)
     }
@@ -190,7 +203,9 @@ impl<D: Disk> Worker<D> {
         self.catch_up_with_a_lag();
         self.judge_late_jobs()?;
         // It needs no quorum, since the reading with the jump is saved without one too.
-        if let Some(skip) = self.wrong_skip().filter(|_| self.can_record()) {
+        if let Some(skip) =
+            self.wrong_skip().or_else(|| self.wrong_catch_up()).filter(|_| self.can_record())
+        {
             self.record(Record::Skip(skip))?;
         }
         if !self.journal.can_commit(self.now) || !self.can_record() {
@@ -232,9 +247,7 @@ impl<D: Disk> Worker<D> {
         };
         let mut jump = self.time.jump.take().filter(|it| it.to_ms == to_ms).unwrap_or_else(new);
         if jump.denied_ms > NOISE_MS {
-            let gain = |(mirror, lead): (_, i64)| lead.checked_sub(lead_over(mirror, &jump.leads)?);
-            let gain_ms = median(&mut Vec::from_iter(self.leads().filter_map(gain)));
-            jump.denied_ms = jump.denied_ms.min(gain_ms.unwrap_or(0).max(0) as u64);
+            jump.denied_ms = jump.denied_ms.min(self.gain_since(&jump.leads));
         }
         // After a suspend, the mirrors seem to deny the jump until they have been heard again.
         let is_heard =
@@ -243,6 +256,22 @@ impl<D: Disk> Worker<D> {
         self.time.jump = Some(jump);
         let saved_ms = self.state.clock.skipped_to(to_ms);
         (len_ms.abs_diff(saved_ms) > NOISE_MS).then_some(Skip { to_ms, len_ms })
+    }
+
+    /// As much of it as the mirrors have taken back, unless this machine's clock has stepped too.
+    fn wrong_catch_up(&self) -> Option<Skip> {
+        let CatchUp { span, at, leads } = self.time.catch_up.as_ref()?;
+        let steady_ms = at.wall_ms + (self.now.tick - at.tick).as_millis() as u64;
+        let len_ms = span.len_ms.min(self.gain_since(leads));
+        let is_new = len_ms.abs_diff(self.state.clock.skipped_to(span.to_ms)) > NOISE_MS;
+        (is_new && self.now.wall_ms.abs_diff(steady_ms) <= NOISE_MS)
+            .then_some(Skip { len_ms, ..*span })
+    }
+
+    /// How much worker time has gained on most mirrors' clocks.
+    fn gain_since(&self, leads: &BTreeMap<Address, i64>) -> u64 {
+        let gain = |(mirror, lead): (_, i64)| lead.checked_sub(lead_over(mirror, leads)?);
+        median(&mut Vec::from_iter(self.leads().filter_map(gain))).unwrap_or(0).max(0) as u64
     }
 
     fn leads(&self) -> impl Iterator<Item = (Address, i64)> {

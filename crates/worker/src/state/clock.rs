@@ -38,6 +38,8 @@ pub struct Clock {
     jump: Option<(Skip, u64)>,
     /// Their lengths, by where they landed.
     skips: BTreeMap<u64, u64>,
+    /// Each offset in the log, by the time of its first reading.
+    offsets: BTreeMap<u64, u64>,
 }
 
 impl Clock {
@@ -96,9 +98,16 @@ impl Clock {
         time_ms.saturating_add(self.skipped_after(time_ms) + new_ms)
     }
 
-    /// When worker time showed this, by the wall clock as that is set now.
+    /// What the wall clock showed at that worker time.
     pub fn date_of(&self, time_ms: u64) -> u64 {
-        self.past_skips(time_ms).saturating_sub(self.current.offset_ms)
+        // Only a later receipt, for a request from an older card, has a time within a skip.
+        let next = self.skips.range(time_ms + 1..).next();
+        let is_skipped = next.is_some_and(|(to_ms, len_ms)| time_ms + len_ms > *to_ms);
+        let time_ms = if is_skipped { self.past_skips(time_ms) } else { time_ms };
+        let known = self.offsets.range(..=time_ms).next_back().or(self.offsets.first_key_value());
+        let (&since_ms, &offset_ms) = known.unwrap_or((&0, &0));
+        let skipped_ms = self.skipped_after(time_ms) - self.skipped_after(time_ms.max(since_ms));
+        (time_ms + skipped_ms).saturating_sub(offset_ms)
     }
 
     pub fn last_jump(&self) -> Option<Skip> {
@@ -140,6 +149,10 @@ impl Clock {
             self.current = Reading { time_ms: reading.time_ms.max(self.time_ms()), ..reading };
         }
         self.saved = reading;
+        if self.offsets.values().next_back().is_none_or(|it| it.abs_diff(reading.offset_ms) > 1000)
+        {
+            self.offsets.insert(reading.time_ms, reading.offset_ms);
+        }
         if self.marks.back().is_none_or(|mark| reading.ran_ms >= mark.ran_ms + MARK_INTERVAL_MS) {
             self.marks.push_back(reading);
         }

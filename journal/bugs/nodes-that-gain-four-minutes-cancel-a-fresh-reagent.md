@@ -1,0 +1,11 @@
+# Nodes whose clocks gain cancel a reagent that has just been accepted
+
+**Open.** Found by a model that tested the fixes to clocks.
+
+**How it showed.** The nodes' slow clocks gained 4 minutes. A reagent sent next, with `--ttl 2m`, was accepted and then cancelled unstarted, which spends its key.
+
+**Cause.** The worker hears the new time only in the replies that commit the job. It then sees just what it would if its own fast clock had stood still, with the request waiting in its socket. [Our fix for that case](an-expired-request-runs-after-a-long-pause-with-one-mirror.md) widened this one, which used to need clocks that were ahead. We kept it, since an expired reagent that runs is worse.
+
+**Towards a fix.** Asking the mirrors before each acceptance would make it a refusal, which spends no key. That costs every receipt a round trip, and was not built.
+
+**Test.** `testing/regressions/core/nodes-that-gain-four-minutes-cancel-a-fresh-reagent.py` is expected to fail.
