@@ -19,6 +19,7 @@ use sealrun_protocol::{
     left::{Cover, Item, Letter, Limit, MAX_BLOBS, SignedWord, Wish},
     limits::{BATCH_BYTES, MAX_LIFETIME_MS},
     mailbox::MailboxKey,
+    message::Wait,
     route::{LinkEvent, MirrorInfo},
 };
 use sealrun_transfer::{answer::ReadPieces, replicator::Outgoing};
@@ -323,11 +324,11 @@ impl Core {
     }
 
     /// A worker records nothing of a cancel that it answers with "not now", but a left request outlasts
-    /// its restart.
+    /// its restart. One from a key without a grant is not put off, but turned away.
     fn is_next_cancel_put_off(&self, worker: Address) -> bool {
         let next = self.peers[&worker].leaving.due.first().filter(|it| it.0 == Step::Cancel);
         next.and_then(|it| self.book.job(it.2))
-            .is_some_and(|it| matches!(it.hint, Some(Hint::NotNow(_))))
+            .is_some_and(|it| matches!(it.hint, Some(Hint::NotNow(why)) if why != Wait::NoGrant))
     }
 
     /// Whether the next request to be left may have reached the worker, so that a deposit may say that
