@@ -216,15 +216,16 @@ impl Staging {
 
     /// Dates the partial files a microsecond apart, in their order in time, since tools distrust an
     /// index that is older than its data. The last gets the present time of the file system's clock.
-    /// Files that have their names already keep their times, and the earlier ones go before those.
+    /// A later file that has its name already is dated too. If it cannot be, the earlier go before it.
     fn date(&self) -> io::Result<()> {
         let members = self.manifest.members().iter().enumerate();
         let files = members.filter(|(at, it)| it.kind.is_file() && self.placement.is_saved(*at));
         let rank = |(at, _)| Some((self.manifest.detail(at)?.rank, self.in_place[at], at));
         let mut ranked = Vec::from_iter(files.filter_map(rank));
         ranked.sort_unstable();
-        let new = ranked.iter().rfind(|(_, is_in_place, _)| !is_in_place);
-        let (Some(&(mut later_rank @ 1.., ..)), Some(&(.., new))) = (ranked.last(), new) else {
+        let new = ranked.iter().find(|(_, is_in_place, _)| !is_in_place);
+        let (Some(&(mut later_rank @ 1.., ..)), Some(&(first_rank, _, new))) = (ranked.last(), new)
+        else {
             return Ok(());
         };
         let file = self.partial(new, false)?;
@@ -233,11 +234,16 @@ impl Staging {
         for (rank, is_in_place, member) in ranked.into_iter().rev() {
             time -= Duration::from_micros((later_rank - rank).into());
             later_rank = rank;
-            if is_in_place {
-                let found = self.root.read(self.placement.path(member))?;
-                time = time.min(found.metadata()?.modified()?.max(UNIX_EPOCH));
-            } else {
+            if !is_in_place {
                 self.partial(member, false)?.set_modified(time)?;
+            } else if rank > first_rank
+                && let path = self.placement.path(member)
+                && let found = self.root.read(path)?
+                && found.set_modified(time).is_err()
+                // Windows dates only a file that is open for writing.
+                && self.root.reopen(path).and_then(|it| it.set_modified(time)).is_err()
+            {
+                time = time.min(found.metadata()?.modified()?.max(UNIX_EPOCH));
             }
         }
         Ok(())
