@@ -105,14 +105,7 @@ fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
     let (slots, sandbox) = (options.slots, !options.no_sandbox);
     let parent = dir.parent().expect("it is in the lab");
     let siblings = Some(Siblings { parent: parent.into(), files: vec!["key".into()] });
-    let config = Config {
-        dir: dir.into(),
-        slots,
-        private: Vec::new(),
-        siblings,
-        sandbox,
-        memo: Default::default(),
-    };
+    let config = Config { dir: dir.into(), slots, private: Vec::new(), siblings, sandbox };
     let runner = Runner::start(config, move |finished| drop(sender.send(finished)))?;
     wait_for_the_start()?;
     let launch = |number: usize| {

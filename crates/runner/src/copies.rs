@@ -159,14 +159,16 @@ fn are_alike(one: &Path, other: &Path) -> io::Result<bool> {
     Ok(match kind {
         _ if kind != other_kind => false,
         _ if kind.is_dir() => os::fingerprint(one)? == os::fingerprint(other)?,
-        _ if kind.is_file() => {
-            let hash = |it| {
-                io::Result::Ok(blake3::Hasher::new().update_reader(fs::File::open(it)?)?.finalize())
-            };
-            hash(one)? == hash(other)?
-        }
+        _ if kind.is_file() => have_same_bytes(one, other)?,
         _ => true,
     })
+}
+
+/// For two regular files.
+pub fn have_same_bytes(one: &Path, other: &Path) -> io::Result<bool> {
+    let hash =
+        |it| io::Result::Ok(blake3::Hasher::new().update_reader(fs::File::open(it)?)?.finalize());
+    Ok(hash(one)? == hash(other)?)
 }
 
 /// Returns whether all of it could be read.

@@ -14,6 +14,7 @@
 //! names              where this folder, or one that it was copied from, has been
 //! supervisors        the latest ones, each with a hash of the machine and folder that it ran in
 //! adopted            the latest supervisors whose jobs were taken over from another folder
+//! unserved           no worker that started here has got as far as reading its journal
 //! incoming/          jobs' folders on their way from another copy of this one
 //! left/JOB.scratch/  what a job left in home/ and tmp/, if that may be all that a reagent gave
 //! left/JOB.unstored/ the workspace of a job that was given up on a full or failing disk
@@ -40,6 +41,7 @@ const MAX_NOTED: usize = 4;
 pub const HANDOVERS: &str = "handovers";
 pub const NAMES: &str = "names";
 pub const SUPERVISORS: &str = "supervisors";
+pub const UNSERVED: &str = "unserved";
 pub const ADOPTED: &str = "adopted";
 /// Where release 0.1.0 left the files of interrupted jobs.
 const RELEASED_SLOTS: &str = "slots";

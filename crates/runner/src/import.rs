@@ -110,7 +110,7 @@ impl Import<'_> {
             let _ = fs::remove_file(from.slot(slot).with_extension("d"));
             let _ = fs::remove_dir(from.slot(slot));
         }
-        for name in [NAMES, ADOPTED, folders::SUPERVISORS] {
+        for name in [NAMES, ADOPTED, folders::SUPERVISORS, folders::UNSERVED] {
             let _ = fs::remove_file(from.name.join(name));
         }
         for name in folders::names_in(&from.name)? {

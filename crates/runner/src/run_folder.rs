@@ -9,13 +9,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use sealrun_protocol::Address;
 use sealrun_storage::{is_unfinished, replace_file};
 
 use crate::adoption::has_old_shims;
 use crate::copies::Mode;
-use crate::folders::{self, Folders, NAMES, SLOTS, SUPERVISORS, if_present, is_same};
+use crate::folders::{self, Folders, NAMES, SLOTS, UNSERVED, if_present, is_same};
 use crate::import::import;
 use crate::{os, shims_in};
 
@@ -27,6 +29,8 @@ const FOUND: &str = "former-run-folder";
 pub const MARKER: &str = "run-folder-of";
 /// The run folder up to release 0.4.0, and wherever none can be made beside the worker's.
 const INSIDE: &str = "jobs";
+/// Long enough for a disk to spin up.
+const FORMER_DISK_WAIT: Duration = Duration::from_secs(15);
 
 /// The run folder that the worker in `dir` last used. A copy that has never run has none of its own.
 pub fn run_folder_of(dir: &Path) -> io::Result<PathBuf> {
@@ -136,7 +140,8 @@ pub fn learn_of_run_folder(
     present: &Path,
 ) -> io::Result<bool> {
     // It may be on another machine, or another account's.
-    let is_ours = marker(former).is_ok_and(|it| it.is_some_and(|(named, _)| named == worker));
+    let is_ours = answers(former)
+        && marker(former).is_ok_and(|it| it.is_some_and(|(named, _)| named == worker));
     if !is_ours
         || is_same(former, present)
         || has_brought(present, former)
@@ -146,11 +151,30 @@ pub fn learn_of_run_folder(
     }
     let is_known = found_beside(dir, worker)?.iter().any(|it| is_same(it, former));
     let is_vacant = shims_in(former)? == 0;
-    let is_first_start = Folders::at(present.into()).noted(SUPERVISORS).len() <= 1;
+    let is_first_start = present.join(UNSERVED).try_exists()?;
     if is_known || mode_for(former, dir)? == Mode::Copy && !(is_vacant && is_first_start) {
         return Ok(false);
     }
     replace_file(&dir.join(FOUND), former.as_os_str().as_bytes()).map(|()| is_vacant)
+}
+
+/// A former disk may hang, and be the reason for a recovery. Each is waited for only once.
+fn answers(former: &Path) -> bool {
+    static SILENT: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+    let mut silent = SILENT.lock().unwrap_or_else(PoisonError::into_inner);
+    if silent.iter().any(|it| it == former) {
+        return false;
+    }
+    let asked = os::Probes::new().ask_within(FORMER_DISK_WAIT, former, |it| drop(marker(it)));
+    if let Ok(None) = asked {
+        tracing::warn!(
+            "going without {}, which does not answer and may hold jobs' output",
+            former.display()
+        );
+        silent.push(former.into());
+        return false;
+    }
+    true
 }
 
 fn has_brought(to: &Path, from: &Path) -> bool {
@@ -183,6 +207,7 @@ fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::
 fn found_beside(dir: &Path, worker: Address) -> io::Result<Vec<PathBuf>> {
     let mut own = Vec::new();
     let elsewhere = read(&dir.join(FOUND))?.map(|it| OsStr::from_bytes(&it).into());
+    let elsewhere = elsewhere.filter(|it: &PathBuf| answers(it));
     for found in neighbours(dir).filter(|it| has_run_folder_name(it)).chain(elsewhere) {
         let is_its_own = match marker(&found) {
             Ok(Some((named, _))) => named == worker,

@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use sealrun_protocol::{JobId, Rng, message::Stream};
-use sealrun_storage::Memo;
 
 use crate::adoption::{self, RealHost};
 use crate::folders::{self, Folders};
 use crate::shared::SharedQueue;
 use crate::supervisor::Supervisor;
 use crate::wire::Setup;
-use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, inputs, os, table};
+use crate::{Adoptee, Finished, Launch, Output, Siblings, SupervisorId, inputs, os};
 
 const MAX_SLOTS: u16 = 4096;
 
@@ -31,8 +30,6 @@ pub struct Config {
     pub siblings: Option<Siblings>,
     /// With `false`, tasks can do all that the worker's account can.
     pub sandbox: bool,
-    /// Names the last runner of this worker's folder since the machine started.
-    pub memo: Memo,
 }
 
 /// Runs launches, first in first out. When the last clone is dropped, running tasks carry on.
@@ -61,10 +58,6 @@ impl Runner {
         let folders = Folders::create(&config.dir)?;
         // In the range of a lock's length.
         let id = SupervisorId(1 + Rng::system().below(1 << 62));
-        if let Some([last, ..]) = config.memo.read() {
-            table::hand_over(&folders, SupervisorId(last));
-        }
-        config.memo.write([id.0, 0, 0]);
         let host = RealHost::open(folders.clone(), id)?;
 
         let mut private = vec![folders.name.clone()];
@@ -83,10 +76,8 @@ impl Runner {
             siblings: config.siblings,
             open_files: os::raise_open_files(),
             file_bytes,
-            table: table::create(id).ok(),
         };
-        let supervisor =
-            Supervisor::start(setup, slots, host).inspect_err(|_| table::forget(id))?;
+        let supervisor = Supervisor::start(setup, slots, host)?;
         let queue = supervisor.queue();
         let thread = thread::Builder::new().name("runner".into());
         let supervisor = Some(thread.spawn(move || supervisor.run(on_finished))?);
@@ -152,6 +143,11 @@ impl Runner {
     pub fn kill_all(&self) {
         self.0.queue.change(|queue| queue.kill_all());
         self.0.queue.adoption(|adoption, host| adoption.kill_all(host));
+    }
+
+    /// The worker has brought all that its journal told of, and will now run jobs of its own here.
+    pub fn note_serving(&self) {
+        let _ = fs::remove_file(self.folder().join(folders::UNSERVED));
     }
 
     pub fn folder(&self) -> &Path {

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::adoption::RealHost;
+use crate::claims::{Claims, MAX_CELLS};
 use crate::folders::Folders;
 use crate::os::{self, Channel, SharedWords};
 use crate::shared::SharedQueue;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Report, Setup, Ticket};
-use crate::{End, Finished, shim, table};
+use crate::{End, Finished, shim};
 
 /// How often earlier shims are looked at, for as long as there are any.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -65,8 +66,8 @@ impl Supervisor {
     /// Also starts the first shim, which shows whether the sandbox works here.
     pub fn start(setup: Setup, slots: u16, host: RealHost) -> io::Result<Self> {
         let (ours, offers) = Channel::pair()?;
-        let claims = SharedWords::create(table::WORDS)?;
-        let table = setup.open_table(&claims)?;
+        let claims = SharedWords::create(Claims::words_for(MAX_CELLS))?;
+        let table = Claims::new(Arc::new(SharedWords::open(&claims)?));
         let queue = Arc::new(SharedQueue::new(ours, table, slots, host)?);
         let buffer = vec![0; MAX_MESSAGE_BYTES];
         let mut this = Self {

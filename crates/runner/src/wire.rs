@@ -2,15 +2,11 @@
 //! across an upgrade, so these messages need no version. A later worker reads only handovers.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::JobId;
 
-use crate::claims::Claims;
-use crate::os::{Segment, SharedWords};
 use crate::{Finished, Launch, Siblings, SupervisorId};
 
 /// More than a socket's default buffer carries, so no message is cut short.
@@ -19,7 +15,7 @@ pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
 /// Names one offer of a launch. Never repeats within a run.
 pub type Ticket = u64;
 
-/// The first message to a shim. A file for the table of claims travels with it.
+/// The first message to a shim. The table of claims travels with it.
 #[derive(Clone, Encode, Decode)]
 pub struct Setup {
     #[n(0)]
@@ -41,16 +37,6 @@ pub struct Setup {
     /// The soft limit on a file's size that it was started with.
     #[n(7)]
     pub file_bytes: Option<u64>,
-    /// Holds the table in that file's place, where the system allows one.
-    #[n(8)]
-    pub table: Option<Segment>,
-}
-
-impl Setup {
-    pub fn open_table(&self, file: &OwnedFd) -> io::Result<Claims> {
-        let words = self.table.map_or_else(|| SharedWords::open(file), Segment::open)?;
-        Ok(Claims::new(Arc::new(words)))
-    }
 }
 
 /// Sent on the queue that all shims share.

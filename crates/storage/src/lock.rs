@@ -44,6 +44,12 @@ fn open_lock_file(dir: &Path) -> io::Result<Option<File>> {
         Err(error) if !path.exists() => Err(error),
         Err(_) => File::options().write(true).open(&path),
     };
+    // A disk that has failed must not keep its owner from stopping what runs there.
+    if opened.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ReadOnlyFilesystem)
+        && let Ok(file) = File::open(&path)
+    {
+        return Ok(Some(file));
+    }
     let explain =
         |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
     opened.map(Some).map_err(explain)

@@ -1,6 +1,6 @@
 //! Output that could not be delivered. It stays on the worker's disk until its owner removes it.
 
-use sealrun_protocol::{JobId, job::Payload};
+use sealrun_protocol::{Hash, JobId, job::Payload};
 use std::{
     fs::{self, Metadata, Permissions},
     io::{self, ErrorKind},
@@ -96,21 +96,22 @@ impl Kept {
 
     /// Copies files, folders and links into `dest`, syncs them, and overwrites nothing. Links are not
     /// followed. FIFOs, sockets and devices hold no bytes, and are skipped. One bad file fails the
-    /// call, but only once all the others are copied.
+    /// call, but only once all the others are copied. It can be repeated.
     pub fn copy_to(&self, dest: &Path) -> io::Result<()> {
         let copied = visit(&self.path, |from, metadata| {
             let to = dest.join(from.strip_prefix(&self.path).expect("it was found there"));
             let copied = if metadata.is_dir() {
                 fs::create_dir_all(&to)
-            } else if to.symlink_metadata().is_ok() {
-                Err(ErrorKind::AlreadyExists.into())
             } else if metadata.is_symlink() {
-                symlink(fs::read_link(from)?, &to)
+                let target = fs::read_link(from)?;
+                if fs::read_link(&to).is_ok_and(|it| it == target) {
+                    Ok(())
+                } else {
+                    symlink(target, &to)
+                }
             } else if metadata.is_file() {
                 allow(from, metadata, 0o400);
-                let copied = fs::copy(from, &to).and_then(|_| fs::File::open(&to)?.sync_all());
-                // A part must not pass for the whole.
-                copied.inspect_err(|_| _ = fs::remove_file(&to))
+                copy_file(from, &to)
             } else {
                 Ok(())
             };
@@ -123,6 +124,20 @@ impl Kept {
     pub fn remove(self) -> io::Result<()> {
         sealrun_runner::remove_tree(&self.path)
     }
+}
+
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    if let Ok(found) = to.symlink_metadata() {
+        let is_same = found.is_file() && sealrun_runner::have_same_bytes(from, to)?;
+        let why = "it was not copied, since something else has its name";
+        return is_same.then_some(()).ok_or_else(|| io::Error::new(ErrorKind::AlreadyExists, why));
+    }
+    // A part must not pass for the whole. The file's own name may leave no room for a suffix.
+    let name = Hash::of(to.file_name().unwrap_or_default().as_encoded_bytes());
+    let draft = to.with_file_name(format!("sealrun-{name}.part"));
+    let _ = fs::remove_file(&draft);
+    let copied = fs::copy(from, &draft).and_then(|_| fs::File::open(&draft)?.sync_all());
+    copied.and_then(|()| fs::rename(&draft, to)).inspect_err(|_| _ = fs::remove_file(&draft))
 }
 
 /// Shows `act` each folder before what it holds. It goes on after an error, and returns the first.

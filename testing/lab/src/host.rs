@@ -55,14 +55,8 @@ struct Jobs {
 pub async fn run(dir: &Path, Settings { slots, workers }: Settings) -> Result<()> {
     let owners = Arc::<Mutex<HashMap<JobId, Arc<Share>>>>::default();
     let private = Vec::from_iter(dir.parent().map(Path::to_owned));
-    let config = sealrun_runner::Config {
-        dir: dir.into(),
-        slots,
-        private,
-        siblings: None,
-        sandbox: true,
-        memo: Default::default(),
-    };
+    let config =
+        sealrun_runner::Config { dir: dir.into(), slots, private, siblings: None, sandbox: true };
     let known = owners.clone();
     let runner = Runner::start(config, move |finished| {
         let owner = lock(&known).remove(&finished.job);

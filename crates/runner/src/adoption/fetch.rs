@@ -9,7 +9,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use sealrun_protocol::JobId;
@@ -33,6 +33,10 @@ pub struct OtherFolder {
     fetched: BTreeSet<String>,
     /// The slots that had a shim when the output of all the others was last fetched.
     busy_slots: Option<Vec<u16>>,
+    /// Every job that was awaited. A shim may save the logs of one long after its end.
+    jobs: BTreeSet<JobId>,
+    /// Since when its disk has refused all writes.
+    read_only_since: Option<Instant>,
     /// Output can be large.
     copying: Option<JoinHandle<io::Result<Fetched>>>,
 }
@@ -55,24 +59,40 @@ impl OtherFolder {
 
     /// `None` unless the supervisor has left a handover there.
     pub fn at(name: &Path, supervisor: SupervisorId) -> Option<Self> {
-        Some(Self::new(supervisor, Folders::at(name.into()), None)).filter(Self::is_handing_over)
+        Some(Self::new(supervisor, Folders::at(name.into()), None))
+            .filter(|it| it.handovers().is_ok_and(|names| !names.is_empty()))
     }
 
     fn new(supervisor: SupervisorId, folders: Folders, handle: Option<OwnedFd>) -> Self {
         let source = Arc::new((folders, handle));
-        Self { supervisor, source, fetched: [].into(), busy_slots: None, copying: None }
+        let (fetched, busy_slots, jobs, read_only_since, copying) = Default::default();
+        Self { supervisor, source, fetched, busy_slots, jobs, read_only_since, copying }
     }
 
     pub fn folders(&self) -> &Folders {
         &self.source.0
     }
 
+    /// Whether its worker has gone. A handover that is named after a job was written before that.
     pub fn is_handing_over(&self) -> bool {
-        self.handovers().is_ok_and(|names| !names.is_empty())
+        let is_ahead = |name: &String| name.split('.').any(|part| part.parse::<JobId>().is_ok());
+        self.handovers().is_ok_and(|names| !names.iter().all(is_ahead))
+    }
+
+    /// For how long each call has found that its shims cannot write there.
+    pub fn read_only_for(&mut self, slot: u16) -> Option<Duration> {
+        // By its name, it may be read-only for this process alone.
+        let (folders, Some(_)) = &*self.source else { return None };
+        let opened = fs::File::options().write(true).open(folders.lock(slot));
+        let is_refused = opened.is_err_and(|it| it.kind() == io::ErrorKind::ReadOnlyFilesystem);
+        self.read_only_since =
+            is_refused.then(|| self.read_only_since.unwrap_or_else(Instant::now));
+        self.read_only_since.map(|it| it.elapsed())
     }
 
     /// Does what [`Host::fetch`](super::Host::fetch) says.
     pub fn fetch(&mut self, to: &Folders, jobs: &[JobId]) -> io::Result<bool> {
+        self.jobs.extend(jobs);
         if let Some(done) = self.copying.take_if(|thread| thread.is_finished()) {
             match done.join().map_err(|_| io::Error::other("a copy failed"))?? {
                 Fetched::Handover(name) => _ = self.fetched.insert(name),
@@ -95,12 +115,15 @@ impl OtherFolder {
             None => Fetched::AllButSlots(busy),
         };
         let (source, to, jobs) = (self.source.clone(), to.clone(), jobs.to_vec());
+        let all = self.jobs.clone();
         self.copying = Some(thread::Builder::new().spawn(move || {
             let transfer = Transfer { from: &source.0, to: &to, mode: Mode::Copy };
             let turn = COPYING.lock();
             let copied = match &next {
                 Fetched::Handover(name) => copy_handover(&transfer, name, &jobs),
-                Fetched::AllButSlots(_) => copy_unfinished(&transfer, &jobs),
+                Fetched::AllButSlots(_) => {
+                    copy_unfinished(&transfer, &jobs).and_then(|()| copy_given_up(&transfer, &all))
+                }
             };
             drop(turn);
             copied.inspect_err(|_| thread::sleep(RETRY_AFTER)).map(|()| next)
@@ -122,6 +145,7 @@ fn copy_handover(transfer: &Transfer, name: &str, jobs: &[JobId]) -> io::Result<
     for &job in jobs.iter().filter(|job| exits.contains_key(job)) {
         copy_output(transfer, job, &exits)?;
     }
+    copy_given_up(transfer, &jobs.iter().copied().filter(|it| exits.contains_key(it)).collect())?;
     handover.write(&transfer.to.handover(name), u16::MAX)
 }
 
@@ -137,10 +161,23 @@ fn copy_unfinished(transfer: &Transfer, jobs: &[JobId]) -> io::Result<()> {
 
 fn copy_output(transfer: &Transfer, job: JobId, exits: &Exits) -> io::Result<()> {
     let Transfer { from, to, .. } = transfer;
-    let copied = transfer.bring_job(job, exits).and_then(|()| {
-        let mut kept = ["scratch", "unstored", "logs"].into_iter();
-        kept.try_for_each(|what| transfer.bring(&from.kept(job, what), &to.kept(job, what)))
-    });
+    let scratch = |()| transfer.bring(&from.kept_scratch(job), &to.kept_scratch(job));
+    unless_lasting(job, transfer.bring_job(job, exits).and_then(scratch))
+}
+
+/// For what a shim puts into `left` once there is room, which may be after the job's handover.
+fn copy_given_up(transfer: &Transfer, jobs: &BTreeSet<JobId>) -> io::Result<()> {
+    let Transfer { from, to, .. } = transfer;
+    let are_logs_whole = !holders(from)?.values().any(|it| it.has_unsaved);
+    for what in ["unstored"].into_iter().chain(are_logs_whole.then_some("logs")) {
+        for &job in jobs {
+            unless_lasting(job, transfer.bring(&from.kept(job, what), &to.kept(job, what)))?;
+        }
+    }
+    Ok(())
+}
+
+fn unless_lasting(job: JobId, copied: io::Result<()>) -> io::Result<()> {
     match copied {
         // Its fingerprint will not match, so the job ends as interrupted.
         Err(error) if folders::is_lasting(&error) => {

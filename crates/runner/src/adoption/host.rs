@@ -11,12 +11,12 @@ use sealrun_protocol::{Hash, JobId};
 use super::Host;
 use super::fetch::OtherFolder;
 use crate::copies::exits_in;
-use crate::folders::{self, ADOPTED, Folders, SLOTS, SUPERVISORS, if_present};
+use crate::folders::{self, ADOPTED, Folders, NAMES, SLOTS, SUPERVISORS, if_present};
 use crate::handover::Handover;
 use crate::os::{self, Mark, SlotHolder};
 use crate::shim::Counter;
 use crate::slot::JobFiles;
-use crate::{Finished, Output, Remarks, ShimId, SupervisorId, table};
+use crate::{Finished, Output, Remarks, ShimId, SupervisorId};
 
 /// Ends the name of a handover whose job a restore may have reached.
 const RESTORED: &str = "restored";
@@ -57,6 +57,9 @@ impl RealHost {
         let marks = shims.iter().filter_map(|(&slot, it)| Some((it.id(slot), it.mark()?)));
         let (former_names, place) = (folders.note_name(), os::place_of(&folders.name)?);
         let proofs = folders.note(SUPERVISORS, &proof(place, supervisor));
+        if proofs.is_empty() {
+            let _ = folders::open_private(&folders.name.join(folders::UNSERVED));
+        }
         Ok(Self {
             here,
             marks: marks.collect(),
@@ -96,6 +99,15 @@ impl RealHost {
             None => self.failing_since = None,
         }
         Ok(())
+    }
+
+    /// Whether its job is over, on a former disk that will take no handover: one that has turned
+    /// read-only, or a full one that the owner has left with `stop --kill`. Once the shim has gone,
+    /// the job's files are fetched.
+    fn is_stranded(&mut self, shim: ShimId, holder: &SlotHolder) -> bool {
+        let Some(Some(other)) = self.elsewhere.get_mut(&shim.supervisor) else { return false };
+        (holder.is_spared || other.read_only_for(shim.slot) >= Some(DEAD_AFTER))
+            && holder.tasks().is_ok_and(|it| it.is_empty())
     }
 
     fn holder(&self, shim: ShimId) -> io::Result<Option<SlotHolder>> {
@@ -146,7 +158,12 @@ impl Host for RealHost {
                 self.elsewhere.insert(supervisor, Some(other));
             }
         }
-        for supervisor in self.elsewhere.keys() {
+        for (supervisor, other) in &self.elsewhere {
+            // Its shims may have left by the next start.
+            if let Some(name) = other.as_ref().and_then(|it| it.folders().name.canonicalize().ok())
+            {
+                self.folders.note(NAMES, name.as_os_str().as_encoded_bytes());
+            }
             self.folders.note(ADOPTED, supervisor.to_string().as_bytes());
         }
         self.found.extend(&found);
@@ -170,8 +187,16 @@ impl Host for RealHost {
 
     fn is_alive(&mut self, shim: ShimId) -> io::Result<bool> {
         self.give_up_dead_folders()?;
+        let Some(holder) = self.holder(shim)? else { return Ok(false) };
+        if self.is_stranded(shim, &holder) {
+            tracing::warn!(
+                "the worker's former disk takes no writes, so a job there is interrupted"
+            );
+            holder.kill();
+        }
         // Its own task can stop it, and it then enforces no limit.
-        Ok(self.holder(shim)?.inspect(SlotHolder::resume).is_some())
+        holder.resume();
+        Ok(true)
     }
 
     fn is_only_saving(&self, shim: ShimId) -> bool {
@@ -199,7 +224,10 @@ impl Host for RealHost {
     fn ask_to_cancel(&mut self, job: JobId) -> io::Result<()> {
         let others = self.elsewhere.values().flatten().map(OtherFolder::folders);
         let mut all = others.chain([&self.folders]);
-        all.try_for_each(|it| if_present(folders::open_private(&it.stop(job))).map(drop))
+        all.try_for_each(|it| match if_present(folders::open_private(&it.stop(job))) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => terminate(it, job),
+            asked => asked.map(drop),
+        })
     }
 
     fn fetch(&mut self, supervisor: SupervisorId, jobs: &[JobId]) -> io::Result<bool> {
@@ -271,10 +299,7 @@ pub fn results_in(dir: &Path) -> io::Result<BTreeSet<JobId>> {
 /// Kills the shims and tasks of the runner in `dir`, as the end of the machine would, and waits
 /// until none is alive. Their jobs will be interrupted.
 pub fn kill_tasks_in(dir: &Path) -> io::Result<()> {
-    let shims = holders(&Folders::at(dir.into()))?;
-    kill_all_but(dir, |_| false)?;
-    shims.values().for_each(|shim| table::forget(shim.supervisor));
-    Ok(())
+    kill_all_but(dir, |_| false).map(drop)
 }
 
 /// Likewise, but spares the shims that hold output which their disk has refused. Returns how many.
@@ -298,6 +323,16 @@ fn kill_all_but(dir: &Path, is_spared: fn(&SlotHolder) -> bool) -> io::Result<us
         (is_ours(it) || marks.contains(&it)) && !spared.iter().any(|shim| shim.is(pid))
     })?;
     Ok(spared.len())
+}
+
+/// Stops a job as a shutdown would, for when its shim can be given no order.
+fn terminate(folders: &Folders, job: JobId) -> io::Result<()> {
+    for (slot, shim) in holders(folders)? {
+        if folders.workspace(slot, job).try_exists()? {
+            shim.terminate_tasks()?;
+        }
+    }
+    Ok(())
 }
 
 /// Tells this folder's processes. An earlier release's mark may be that of another container's

@@ -57,6 +57,8 @@ pub struct Adoption {
     /// The supervisors that the search found on this machine without their workers.
     found: BTreeSet<SupervisorId>,
     to_cancel: BTreeSet<JobId>,
+    /// The shims that were seen to stay for their output. That is fetched once they have left.
+    savers: BTreeSet<ShimId>,
     handed_over: BTreeMap<SupervisorId, HandedOver>,
     /// Each handover that has been read, and the jobs without a committed outcome that rest on it.
     files: BTreeMap<String, BTreeSet<JobId>>,
@@ -149,6 +151,7 @@ impl Adoption {
             let known = self.handed_over.entry(shim.supervisor).or_default();
             let is_alive = host.is_alive(shim)?;
             known.is_fetching = !host.fetch(shim.supervisor, &jobs)?;
+            self.savers.extend(host.is_only_saving(shim).then_some(shim));
             if !known.is_fetching && !is_alive {
                 vacated.push(shim);
             }
@@ -186,6 +189,7 @@ impl Adoption {
         self.awaited = Some(open);
         self.delete_spent_files(host);
         needed.extend(self.shims.iter().filter(|&&shim| host.is_only_saving(shim)));
+        needed.extend(&self.savers);
         self.evict(host, self.shims.difference(&needed).copied().collect()).and(unread)
     }
 

@@ -37,8 +37,9 @@ pub struct TreeWatch {
 }
 
 impl TreeWatch {
+    /// It watches only the folders `above` until it is told to [begin](Self::begin).
     pub fn new(parent: &Path, name: &Path, above: &[File]) -> io::Result<Self> {
-        let mut watch = Self {
+        let watch = Self {
             events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
             parent: parent.into(),
             name: name.into(),
@@ -54,9 +55,11 @@ impl TreeWatch {
                 Err(error) => return Err(error.into()),
             }
         }
-        watch.add_folder(PathBuf::new())?;
-        watch.scan();
         Ok(watch)
+    }
+
+    pub fn begin(&mut self) -> io::Result<()> {
+        self.add_folder(PathBuf::new()).map(|()| self.scan())
     }
 
     /// Whether a folder above it had been renamed when the changes were last taken.

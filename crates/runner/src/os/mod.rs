@@ -46,7 +46,7 @@ pub use place::{is_mount_point, place_of};
 pub use procfs::{check_numbers, is_alive, working_folder};
 pub use program::check_program;
 pub use sandbox::Sandbox;
-pub use shared::{Segment, SharedWords};
+pub use shared::SharedWords;
 pub use siblings::Siblings;
 pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};

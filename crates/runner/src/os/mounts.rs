@@ -35,12 +35,21 @@ impl<T: Send + 'static> Probes<T> {
         path: &Path,
         question: impl FnOnce(&Path) -> T + Send + 'static,
     ) -> io::Result<Option<T>> {
+        self.ask_within(PATIENCE, path, question)
+    }
+
+    pub fn ask_within(
+        &mut self,
+        patience: Duration,
+        path: &Path,
+        question: impl FnOnce(&Path) -> T + Send + 'static,
+    ) -> io::Result<Option<T>> {
         let (receiver, patience) = match self.0.remove(path) {
             Some(receiver) => (receiver, Duration::ZERO),
             None => {
                 let ((sender, receiver), path) = (mpsc::channel(), path.to_owned());
                 thread::Builder::new().spawn(move || sender.send(question(&path)).is_ok())?;
-                (receiver, PATIENCE)
+                (receiver, patience)
             }
         };
         let answer = receiver.recv_timeout(patience).ok();

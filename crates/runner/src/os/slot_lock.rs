@@ -2,7 +2,8 @@
 //!
 //! The lock's length is the ID of the shim's supervisor. So it needs no room on the disk, no copy
 //! of the folder has it, and it ends with the shim. A read lock says that the shim has no task, and
-//! stays only to save output. A second lock says that it holds output which its disk has refused.
+//! stays only to save output. A second lock says that it holds output which its disk has refused,
+//! and is a read lock once the shim has been told to stop.
 
 use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
@@ -32,6 +33,8 @@ pub struct SlotHolder {
     pub supervisor: SupervisorId,
     pub is_only_saving: bool,
     pub has_unsaved: bool,
+    /// It was told to stop, and stays only for that output.
+    pub is_spared: bool,
     /// `None` from another PID namespace.
     pid: Option<Pid>,
 }
@@ -70,6 +73,11 @@ impl SlotLock {
         }
     }
 
+    /// For a shim that has unsaved output.
+    pub fn mark_spared(&self) {
+        let _ = lock(&self.file.borrow(), libc::F_SETLK, libc::F_RDLCK, UNSAVED);
+    }
+
     /// Whether the worker's folder has been deleted.
     pub fn is_deleted(&self) -> bool {
         super::is_removed(&self.file.borrow()) && fs::exists(&self.path).is_ok_and(|exists| !exists)
@@ -83,9 +91,16 @@ impl SlotHolder {
         let kind = i32::from(held.l_type);
         let is_only_saving = kind == libc::F_RDLCK;
         let second = lock(file, libc::F_GETLK, libc::F_WRLCK, UNSAVED);
-        let has_unsaved =
-            is_only_saving || second.is_ok_and(|it| i32::from(it.l_type) != libc::F_UNLCK);
-        Ok((kind != libc::F_UNLCK).then_some(Self { supervisor, is_only_saving, has_unsaved, pid }))
+        let second = second.map_or(libc::F_UNLCK, |it| it.l_type.into());
+        let (has_unsaved, is_spared) =
+            (is_only_saving || second != libc::F_UNLCK, second == libc::F_RDLCK);
+        Ok((kind != libc::F_UNLCK).then_some(Self {
+            supervisor,
+            is_only_saving,
+            has_unsaved,
+            is_spared,
+            pid,
+        }))
     }
 
     pub fn id(&self, slot: u16) -> ShimId {
@@ -111,6 +126,23 @@ impl SlotHolder {
     /// Its job then ends as interrupted, however its task does.
     pub fn interrupt(&self) {
         self.signal(Signal::TERM);
+    }
+
+    /// The live processes of its job.
+    pub fn tasks(&self) -> io::Result<Vec<Pid>> {
+        let own = self.mark().ok_or_else(|| io::Error::other("a shim is out of sight"))?;
+        let marked = super::marked()?.into_iter().filter(|it| it.1 == own).map(|it| it.0);
+        Ok(marked.filter(|&pid| !self.is(pid) && procfs::is_alive(pid)).collect())
+    }
+
+    /// The shim hears first, so that a task which then exits with 0 is no success.
+    pub fn terminate_tasks(&self) -> io::Result<()> {
+        let tasks = self.tasks()?;
+        if !tasks.is_empty() {
+            self.interrupt();
+            tasks.into_iter().for_each(|pid| _ = process::kill_process(pid, Signal::TERM));
+        }
+        Ok(())
     }
 
     pub fn kill(&self) {

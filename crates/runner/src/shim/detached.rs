@@ -31,6 +31,8 @@ impl Shim<'_> {
     pub(super) fn leave(mut self, last: Option<Finished>) {
         if self.has_unsaved_output() {
             self.lock.mark_only_saving();
+        } else {
+            self.lock.mark_unsaved(false);
         }
         self.detach(None);
         if let Some(last) = last {
@@ -69,11 +71,7 @@ impl Shim<'_> {
     fn first_handover(&self, running: Option<JobId>) -> impl FnOnce() + Send + use<> {
         let (drafts, folders, slot) =
             (self.slot.detach(running), self.folders.clone(), self.setup.slot);
-        let table = self.setup.table;
-        move || {
-            drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot));
-            table.into_iter().for_each(os::Segment::remove);
-        }
+        move || drafts.into_iter().for_each(|draft| write(draft, folders.clone(), slot))
     }
 }
 

@@ -37,6 +37,11 @@ impl FileCheck {
         Ok(Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false })
     }
 
+    /// Until then it sees only moves.
+    pub fn watch_files(&mut self) -> io::Result<()> {
+        self.watch.begin()
+    }
+
     /// As of the last look.
     pub fn has_moved(&self) -> bool {
         self.watch.has_moved()

@@ -19,19 +19,22 @@ use std::fs;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use sealrun_protocol::{JobId, Now};
 
+use crate::claims::Claims;
 use crate::folders::{self, Folders, INPUTS, OUT};
 use crate::os::{
-    self, Channel, Children, Command, Number, Process, Sandbox, SlotLock, Turn, Turns,
+    self, Channel, Children, Command, Number, Process, Sandbox, SharedWords, SlotLock, Turn, Turns,
 };
 use crate::slot::Slot;
 use crate::wire::{self, MAX_MESSAGE_BYTES, Offer, Report, Setup, Stop};
 use crate::{End, Finished, Launch, ShimId, collect, inputs};
 use environment::Environment;
+use file_check::FileCheck;
 pub use folder_check::Counter;
 use folder_check::OutFolder;
 use logs::Logs;
@@ -100,6 +103,7 @@ struct Running {
     counter: Counter,
     out: OutFolder,
     moves: MoveCheck,
+    files: Option<FileCheck>,
     writes: WriteCheck,
 }
 
@@ -128,7 +132,7 @@ impl<'a> Shim<'a> {
         // The sandbox may have mounted its own.
         os::check_numbers()?;
         Ok(Self {
-            slot: Slot::new(id, setup.open_table(&claims)?),
+            slot: Slot::new(id, Claims::new(Arc::new(SharedWords::open(&claims)?))),
             setup,
             worker,
             folders,
@@ -295,6 +299,9 @@ impl<'a> Shim<'a> {
         let counter = Counter::renew(self.counter.take(), &self.folders, self.slot.id())?;
         let out = OutFolder::open(self.folders.full_name(&workspace.join(OUT)))?;
         let (moves, writes) = (MoveCheck::new(&self.parents), WriteCheck::start(&workspace)?);
+        // Folders' times can show a move where there was none, which must not cost a reagent.
+        let is_dear = launch.consumes && !launch.yields;
+        let files = is_dear.then(|| self.file_check(&workspace, &out).ok()).flatten();
         let (began, started_ms) = (Instant::now(), Now::system().wall_ms);
         let number = Number::take(launch.pool)?;
         // What came between jobs harms none.
@@ -310,8 +317,14 @@ impl<'a> Shim<'a> {
             counter,
             out,
             moves,
+            files,
             writes,
         })
+    }
+
+    fn file_check(&self, workspace: &Path, out: &OutFolder) -> io::Result<FileCheck> {
+        let workspace = self.folders.full_name(workspace);
+        FileCheck::new(workspace, &self.parents, self.setup.slot, out.lifetime().start)
     }
 
     fn spawn_in(&mut self, launch: &Launch, number: u16) -> io::Result<(Process, Logs)> {

@@ -60,6 +60,10 @@ impl Verdict {
         self.end.as_ref()
     }
 
+    pub fn is_shut_down(&self) -> bool {
+        self.is_shut_down
+    }
+
     pub fn remarks(&mut self) -> &mut Remarks {
         &mut self.remarks
     }

@@ -52,7 +52,7 @@ impl Rig {
         let worker = top.as_ref().join("worker");
         let siblings = Some(Siblings { parent: top.as_ref().into(), files: vec!["key".into()] });
         let private = vec![worker, top.as_ref().join("secrets")];
-        let config = Config { dir, slots, private, siblings, sandbox, memo: Default::default() };
+        let config = Config { dir, slots, private, siblings, sandbox };
         let (sender, finished) = mpsc::channel();
         let runner = Runner::start(config, move |done| drop(sender.send(done))).unwrap();
         Self { runner, finished, top: Box::new(top) }

@@ -31,6 +31,10 @@ pub struct Supervision {
     originals: Vec<SupervisorId>,
     /// Adopted jobs that another copy of the worker started, or may have.
     foreign: BTreeSet<JobId>,
+    /// The adopted jobs of which the run folder held anything at the start.
+    pub on_disk: BTreeSet<JobId>,
+    /// The adopted jobs that a recovery leaves to the first real start.
+    pub left_open: BTreeSet<JobId>,
 }
 
 impl Supervision {
@@ -141,6 +145,9 @@ impl<D: Disk> Worker<D> {
         };
         if let Some(start) = Unspent::handed_back(finished) {
             self.requeue(start)?;
+        } else if self.may_be_found_later(finished) {
+            self.scheduler.job_mut(job).adopted = Some(otherwise);
+            self.supervision.left_open.insert(job);
         } else if finished.end == End::Lost {
             if otherwise.started.is_none() {
                 // It may be running under the copy that this one has just fenced.
@@ -159,6 +166,15 @@ impl<D: Disk> Worker<D> {
             return Ok(false);
         }
         Ok(true)
+    }
+
+    /// A recovery often runs under another account or on another machine than its worker, and
+    /// then sees neither the run folder nor the tasks.
+    fn may_be_found_later(&self, Finished { job, end, remarks, .. }: &Finished) -> bool {
+        self.settings.is_recovery()
+            && *end == End::Lost
+            && !remarks.is_gone
+            && !self.supervision.on_disk.contains(job)
     }
 
     /// Ends a job with whatever output it has left.

@@ -39,7 +39,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub fn has_running_jobs(&self) -> bool {
-        !self.scheduler.is_idle(self.now.tick)
+        !self.scheduler.is_idle_but_for(&self.supervision.left_open, self.now.tick)
     }
 
     /// No job is running, and no result is on its way to the mirrors. The next start may be on

@@ -3,6 +3,7 @@
 //! A command carries a token made from the worker's key. Tasks run under the same account and may
 //! reach the socket, but they cannot read the key.
 
+mod socket;
 mod unconfirmed;
 
 use super::{Answer, Event};
@@ -11,17 +12,11 @@ use anyhow::{Context, Result, bail};
 use sealrun_protocol::{Hash, Identity};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{
-    collections::HashSet,
-    fs::{self, File},
-    os::fd::AsRawFd,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use socket::{Socket, socket_path};
+use std::{collections::HashSet, fs::File, path::Path, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{UnixListener, UnixStream},
+    net::UnixStream,
     sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
@@ -88,9 +83,7 @@ pub(super) fn listen(
     events: mpsc::UnboundedSender<Event>,
     open: watch::Sender<()>,
 ) -> Result<impl Future<Output = ()> + use<>> {
-    let folder = File::open(dir)?;
-    let _ = fs::remove_file(socket_path(&folder));
-    let listener = UnixListener::bind(socket_path(&folder)).context("cannot make admin.sock")?;
+    let mut listener = Socket::bind(dir).context("cannot make admin.sock")?;
     let (token, unconfirmed) = (token(identity), Arc::new(Saved::open(dir)));
     unconfirmed.make_spares();
     // Now, so that they come before any other command and any start.
@@ -102,7 +95,7 @@ pub(super) fn listen(
         repeated.into_iter().for_each(|it| drop(tokio::spawn(it)));
         loop {
             match listener.accept().await {
-                Ok((stream, _)) => {
+                Ok(stream) => {
                     let (events, open) = (events.clone(), open.subscribe());
                     tokio::spawn(answer(stream, token, events, unconfirmed.clone(), open));
                 }
@@ -180,9 +173,4 @@ fn send(command: Command, events: &mpsc::UnboundedSender<Event>) -> oneshot::Rec
 
 fn token(identity: &Identity) -> Hash {
     Hash(identity.derive("sealrun/1/admin").0)
-}
-
-/// A socket's path may have only 107 bytes, which a deep folder would exceed.
-fn socket_path(folder: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/admin.sock", folder.as_raw_fd()).into()
 }

@@ -162,8 +162,9 @@ pub async fn serve<L: Launcher + 'static>(
     let synced = forward(&sender, |()| Event::Synced);
     let disk = open_disk(&dir.join(setup::JOURNAL), Box::new(move || synced(())))?;
     let owner = setup::first_owner(&dir)?;
-    let memo = |name: String| Memo::open_for_folder(&dir.join(Memo::place()), &name, &dir);
-    let journal = Settings { memo: memo(identity.address().to_string()), ..journal };
+    let memo =
+        Memo::open_for_folder(&dir.join(Memo::place()), &identity.address().to_string(), &dir);
+    let journal = Settings { memo, ..journal };
     let mut worker = Worker::open(
         disk,
         journal,
@@ -193,7 +194,6 @@ pub async fn serve<L: Launcher + 'static>(
         private: privacy::hidden(&dir, &config.hide),
         siblings: privacy::other_workers(&dir),
         sandbox: config.sandbox,
-        memo: memo(format!("runner-{}", identity.address())),
     };
     let report = forward(&sender, Event::Finished);
     let on_finished = move |finished| {

@@ -54,6 +54,7 @@ impl Shell {
                 .with_context(|| format!("cannot take over {former}, which may hold jobs' output; move it away to go without it"))?;
             ensure!(!is_news, Restart);
         }
+        self.launcher.files().note_serving();
         Ok(self.worker.set_run_folder(&present.to_string_lossy())?)
     }
 

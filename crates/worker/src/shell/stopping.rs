@@ -21,6 +21,8 @@ pub(super) const LAST_SWEEP_WAIT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// One look could fall on the very moment at which a worker here exits.
 const LOOKS_ELSEWHERE: u32 = 20;
+/// A worker that has room makes its socket again well within as many looks.
+const LOOKS_WITHOUT_SOCKET: u32 = 100;
 const LAST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 
 /// What [`stop`] does with running tasks.
@@ -109,7 +111,7 @@ pub async fn stop(dir: &Path, tasks: RunningTasks) -> Result<()> {
 async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWord>)> {
     setup::address(dir)?;
     // One that is only just starting or stopping may not answer, so it is asked until it has.
-    let (mut answer, mut looks_elsewhere) = (None, 0);
+    let (mut answer, mut looks_elsewhere, mut unanswered) = (None, 0, 0);
     loop {
         if let Some(lock) = setup::try_lock(dir)? {
             return Ok((lock, serde_json::from_value(answer.unwrap_or_default())?));
@@ -126,6 +128,12 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWor
                 Err(error) if error.is::<Refused>() => return Err(error.context(OTHER_RELEASE)),
                 answer => answer.ok(),
             };
+            unanswered += u32::from(answer.is_none());
+            if answer.is_none() && unanswered == LOOKS_WITHOUT_SOCKET {
+                tracing::warn!(
+                    "still waiting, since the worker's socket does not answer; make room if its disk is full, or send it one SIGTERM"
+                );
+            }
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }

@@ -1,5 +1,6 @@
 //! Stories that chance would seldom tell in full.
 
+mod crashes;
 mod erasures;
 mod forgotten;
 mod holders;

@@ -125,7 +125,7 @@ pub struct World {
     grant_changes: u64,
     machines: [Machine; MACHINES],
     net: net::Net,
-    shims: runner::Shims,
+    pub shims: runner::Shims,
     queue: BTreeMap<(Duration, u64), (Who, u64, Input)>,
     events: u64,
     processes: u64,

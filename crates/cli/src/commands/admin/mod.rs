@@ -212,10 +212,13 @@ async fn reload(dir: &Path, command: Admin) -> Result<Value> {
 fn start_again() -> io::Error {
     tracing::info!("starting again");
     crate::log::finish();
-    match std::env::current_exe() {
-        Ok(program) => std::process::Command::new(program).args(std::env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+    // The link outlasts an upgrade of the program, but changes the name of the process.
+    let program = std::env::current_exe().ok().filter(|it| it.exists());
+    let mut args = std::env::args_os();
+    std::process::Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()))
+        .arg0(args.next().unwrap_or_default())
+        .args(args)
+        .exec()
 }
 
 /// Allows or invites, and says what that takes away.

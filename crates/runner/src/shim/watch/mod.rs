@@ -2,7 +2,7 @@
 
 mod store;
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -62,6 +62,7 @@ pub fn watch(
         counter,
         out,
         moves,
+        files,
         writes,
     } = running;
     let mut watch = Watch {
@@ -74,8 +75,8 @@ pub fn watch(
         out,
         moves,
         writes,
-        files: None,
-        watch_files_at: (!offer.launch.end_rules.rewinds).then(|| began + WATCH_FILES_AFTER),
+        files,
+        watch_files_at: Some(began + WATCH_FILES_AFTER),
         began,
         turn: turn.map(|turn| (Instant::now() + TURN_LASTS, turn)),
         verdict: Verdict::new(offer.launch.end_rules.clone()),
@@ -194,17 +195,23 @@ impl Watch<'_> {
                 Some(self.check_at),
             ];
             let (next, held_since) =
-                (timers.into_iter().flatten().min(), self.disk_failing.then(Instant::now));
+                (timers.into_iter().flatten().min(), self.holds_up_a_reagent().then(Instant::now));
             if self.wait(next.map(|at| at.saturating_duration_since(Instant::now()))) && self.reap()
             {
                 return;
             }
-            // The shim itself may be holding the task up, by leaving its pipes unread.
             if let (Some(since), Some((at, End::TimedOut))) = (held_since, &mut self.term_at) {
                 *at = at.checked_add(since.elapsed()).unwrap_or(*at);
             }
             self.handle_timers(Instant::now());
         }
+    }
+
+    /// By leaving its pipes unread. Any other task keeps its timeout, since it may be what fills the disk.
+    fn holds_up_a_reagent(&self) -> bool {
+        self.disk_failing
+            && self.offer.launch.consumes
+            && self.logs.pipes().any(|(_, pipe)| may_be_full(pipe))
     }
 
     /// Returns whether no process is left.
@@ -330,8 +337,15 @@ impl Watch<'_> {
     fn look(&mut self) {
         self.shim.lock.renew();
         self.counter.advance();
-        if self.watch_files_at.take_if(|at| *at <= Instant::now()).is_some() {
-            self.watch_files();
+        if self.watch_files_at.take_if(|at| *at <= Instant::now()).is_some()
+            && let Err(error) = self.watch_files()
+            && !self.offer.launch.end_rules.rewinds
+        {
+            let job = self.offer.launch.job;
+            self.shim.warn(format!(
+                "a restore of single files of job {job} would go unnoticed: {error}; raise the \
+                 limits in /proc/sys/fs/inotify"
+            ));
         }
         self.check_folder();
         self.look_at_orphans();
@@ -412,25 +426,16 @@ impl Watch<'_> {
         }
     }
 
-    fn watch_files(&mut self) {
-        let (workspace, job) =
-            (self.shim.folders.full_name(&self.workspace), self.offer.launch.job);
-        match FileCheck::new(
-            workspace,
-            &self.shim.parents,
-            self.shim.setup.slot,
-            self.out.lifetime().start,
-        ) {
-            Ok(files) => self.files = Some(files),
-            Err(error) => self.shim.warn(format!(
-                "a restore of single files of job {job} would go unnoticed: {error}; raise the \
-                 limits in /proc/sys/fs/inotify"
-            )),
+    fn watch_files(&mut self) -> io::Result<()> {
+        if self.files.is_none() {
+            self.files = Some(self.shim.file_check(&self.workspace, &self.out)?);
+            // For the time until the watch began.
+            if self.moves.has_moved(&self.shim.parents) {
+                self.verdict.handle_replaced();
+            }
         }
-        // For the time until the watch began.
-        if self.moves.has_moved(&self.shim.parents) {
-            self.verdict.handle_replaced();
-        }
+        let wanted = self.files.as_mut().filter(|_| !self.offer.launch.end_rules.rewinds);
+        wanted.map_or(Ok(()), FileCheck::watch_files)
     }
 
     fn save(&mut self) {
@@ -445,4 +450,10 @@ impl Watch<'_> {
             self.is_marked = folders::open_private(&mark).is_ok();
         }
     }
+}
+
+/// A write that does not fit into a pipe's last page takes a new one, so half of it may go unused.
+fn may_be_full(pipe: BorrowedFd) -> bool {
+    let size = rustix::pipe::fcntl_getpipe_size(pipe).unwrap_or(0) as u64;
+    rustix::io::ioctl_fionread(pipe).is_ok_and(|held| held >= size / 2)
 }

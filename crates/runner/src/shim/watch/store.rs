@@ -58,6 +58,9 @@ impl Watch<'_> {
                 return true;
             };
             self.shim.show_unsaved(true);
+            if self.verdict.is_shut_down() || self.shim.children.take_signals() {
+                self.shim.lock.mark_spared();
+            }
             if !std::mem::replace(&mut has_warned, true) {
                 let job = self.offer.launch.job;
                 self.shim.warn(format!("job {job} waits to save its output: {error}"));

@@ -22,6 +22,7 @@ impl<D: Disk> Worker<D> {
     /// that need an [`Effect::Rescue`] before any other effect.
     pub fn handle_leftovers(&mut self, mut jobs: Vec<JobId>) -> Result<Vec<JobId>> {
         let is_adopted = |job| self.scheduler.get(&job).is_some_and(|it| it.adopted.is_some());
+        self.supervision.on_disk.extend(jobs.iter().filter(|&&job| is_adopted(job)));
         jobs.retain(|&job| !self.packers.contains_key(&job) && !is_adopted(job));
         let mut unproven = Vec::new();
         for job in jobs {

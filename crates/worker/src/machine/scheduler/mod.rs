@@ -149,7 +149,11 @@ impl Scheduler {
     }
 
     pub fn is_idle(&self, tick: Duration) -> bool {
-        self.started.is_empty()
+        self.is_idle_but_for(&BTreeSet::new(), tick)
+    }
+
+    pub fn is_idle_but_for(&self, jobs: &BTreeSet<JobId>, tick: Duration) -> bool {
+        self.started.keys().all(|job| jobs.contains(job))
             && self.packing_by_task.iter().all(|(_, count)| count == 0)
             && tick >= self.starts_from
     }

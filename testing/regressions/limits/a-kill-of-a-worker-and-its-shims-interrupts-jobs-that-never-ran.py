@@ -22,8 +22,6 @@ def case_only_jobs_that_had_a_slot_are_interrupted():
         never_ran = ROWS - len(rig.starts())
         slots = rig.job("worker", "status", "--dir", "w")["slots"]
         need(never_ran <= slots, f"{never_ran} jobs ended without having run")
-        stop(rig)
-        until(lambda: Path("/proc/sysvipc/shm").read_text().count("\n") == 1, "the tables to go")
 
 
 main(globals())
