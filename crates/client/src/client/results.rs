@@ -60,7 +60,7 @@ impl Client {
     ) -> Result<Saved> {
         let result = self.result(job).await?;
         if let Some(result) = result.as_ref().filter(|_| self.0.input_folders.any_in(dir)) {
-            self.0.input_folders.check(dir, &self.file_names(job, result).await?)?;
+            self.0.input_folders.check(dir, &self.names_in(job, result).await?)?;
         }
         match result {
             Some(Payload::Blob(blob)) => self.download(job, &blob, dir, progress).await,
@@ -73,15 +73,18 @@ impl Client {
         }
     }
 
-    async fn file_names(&self, job: &Job, result: &Payload) -> Result<Vec<String>> {
-        let mut job = job.clone();
-        if let Some(blob) = result.blob() {
-            match self.0.transfers.summary(blob, None, &self.sources(&job), 0).await {
-                Ok(all) => job.show_output([None; 2], &all.files),
-                Err(error) => return Err(self.why_unreadable(&job, error).await),
+    /// Of its folders too, since an empty one also changes an input.
+    async fn names_in(&self, job: &Job, result: &Payload) -> Result<Vec<String>> {
+        let name = |it: &sealrun_archive::Entry| String::from_utf8_lossy(&it.path).into_owned();
+        match result {
+            Payload::Inline(bytes) => Ok(Inline::read(bytes)?.files.iter().map(name).collect()),
+            Payload::Blob(blob) => {
+                match self.0.transfers.summary(blob, None, &self.sources(job), 0).await {
+                    Ok(all) => Ok(all.files.iter().map(name).collect()),
+                    Err(error) => Err(self.why_unreadable(job, error).await),
+                }
             }
         }
-        Ok(job.files)
     }
 
     /// A result that this home has fetched before, if `dir` still holds all of it.

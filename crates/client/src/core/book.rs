@@ -395,6 +395,10 @@ impl Book {
                 self.note_alias(job);
             }
             Fact::Unseen(work) => self.set(job, |entry| entry.unseen = Some(work)),
+            Fact::Shortest(work) => {
+                self.set(job, |entry| entry.shortest = Some(work));
+                self.tagged.extend(self.rival_rows(job));
+            }
             Fact::Item(id) => {
                 self.set(job, |entry| _ = entry.items.insert(id));
                 self.tagged.extend(self.job(job).map(|entry| (id, entry.order, job)));
@@ -402,8 +406,7 @@ impl Book {
             Fact::Unprinted => self.set(job, |it| it.wanted = it.wanted.max(Given::Output)),
             Fact::Unsaved => self.set(job, |entry| entry.wanted = Given::Files),
             Fact::Seen => {
-                let row = self.job(job).and_then(|it| Some((it.rival_tag()?, it.order, job)));
-                row.inspect(|row| _ = self.tagged.remove(row));
+                self.rival_rows(job).iter().for_each(|row| _ = self.tagged.remove(row));
                 self.set(job, |entry| entry.seen = true);
             }
             Fact::Again => self.set(job, |entry| entry.again = true),

@@ -41,6 +41,8 @@ pub struct Entry {
     pub(super) items: BTreeSet<Hash>,
     pub(super) unseen: Option<Hash>,
     pub(super) seen: bool,
+    /// See [`Fact::Shortest`].
+    pub(super) shortest: Option<Hash>,
     /// The most that its user has asked for.
     pub(super) wanted: Given,
     /// What this process knows of those two. It is not saved.
@@ -269,6 +271,7 @@ impl Entry {
         facts.extend(self.saved_on.map(|(day, digest)| Fact::SavedOn(day, digest)));
         facts.extend(self.repeats.map(Fact::Repeats));
         facts.extend(self.unseen.filter(|_| !self.seen).map(Fact::Unseen));
+        facts.extend(self.shortest.filter(|_| !self.seen).map(Fact::Shortest));
         for held in self.statements() {
             facts.push(match held {
                 Held::Abridged(rest) => Fact::Abridged(rest.clone()),

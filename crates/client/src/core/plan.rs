@@ -185,7 +185,8 @@ impl Core {
     pub fn plan(&mut self, drafts: Vec<Draft>, now: Now) -> Result<Plan, (usize, PlanError)> {
         let (mut jobs, mut bodies, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
         let (mut planned, mut consumers) = (BTreeMap::new(), Consumers::default());
-        let (reagents, mut outdone) = (self.reagents(&drafts), Vec::new());
+        let (reagents, mut outdone, mut spelt_out) =
+            (self.reagents(&drafts), Vec::new(), Vec::new());
         let (spread, moves) = (Spread::of_drafts(&drafts), self.check_moves(&drafts));
         let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
         let mut unsaved = Vec::new();
@@ -247,10 +248,13 @@ impl Core {
             if borrows_inputs {
                 return Err(fail(PlanError::JustAnswered));
             }
+            let shortest = name.is_none().then(|| self.book.shortest_tag(&request, work)).flatten();
+            let shortest = shortest.filter(|tag| *tag != work);
+            let works = || [work].into_iter().chain(shortest);
             if name.is_none() && !again {
-                if let Some(job) = self.book.repeated_by(work) {
+                if let Some(job) = works().find_map(|work| self.book.repeated_by(work)) {
                     return Err(fail(PlanError::AlreadyOpen(job)));
-                } else if planned.contains_key(&work) {
+                } else if planned.contains_key(&shortest.unwrap_or(work)) {
                     return Err(fail(PlanError::Repeated));
                 }
             }
@@ -269,12 +273,13 @@ impl Core {
             let job = Request::id_of(&body);
             planned_readers.insert(job, request.readers.clone());
             insisted.extend((again && keyed && request.task().is_some()).then_some(job));
-            let earlier = planned.insert(name.unwrap_or(work), job);
+            let earlier = planned.insert(name.or(shortest).unwrap_or(work), job);
+            spelt_out.extend(shortest.map(|tag| Record::Job(job, Fact::Shortest(tag))));
             // So at most one job of a piece of work waits to be seen, and history can find it.
             match earlier {
                 _ if name.is_some() => {}
                 Some(earlier) => outdone.push(earlier),
-                None => outdone.extend(self.book.rivals(work)),
+                None => outdone.extend(works().flat_map(|work| self.book.rivals(work))),
             }
             jobs.push(job);
             bodies.push(body);
@@ -290,17 +295,25 @@ impl Core {
             records.push(Record::Job(job, Fact::Request { signed, made_ms: now.wall_ms, intent }));
             records.extend(cancels.then_some(Record::Job(job, Fact::Cancel)));
         }
+        records.append(&mut spelt_out);
         records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
         records.extend(insisted.into_iter().map(|job| Record::Job(job, Fact::Again)));
         records.extend(unsaved.into_iter().map(|job| Record::Job(job, Fact::Unsaved)));
         Ok(Plan { jobs, records })
     }
 
-    /// An open or unseen job with this tag stops the draft or gives way to it, and so must be in the book
+    /// An open or unseen job with one of these tags stops the draft or gives way to it, and so must be in the book
     /// before it is planned.
-    pub fn rival_tag(&mut self, draft: &Draft) -> Option<Hash> {
+    pub fn rival_tags(&mut self, draft: &Draft) -> Option<Vec<Hash>> {
         let is_named = draft.key.is_some() || draft.intent.is_some();
-        Some(work_tag(&self.undated((!is_named).then(|| draft.clone())?).ok()?))
+        let request = self.undated((!is_named).then(|| draft.clone())?).ok()?;
+        let work = work_tag(&request);
+        let shortest = self.book.shortest_tag(&request, work);
+        let others = shortest
+            .filter(|it| *it != work)
+            .into_iter()
+            .chain(shortest.map(super::seen::rival_tag));
+        Some(others.chain([work]).collect())
     }
 
     /// The job that a key or an intent already stands for. One that was turned away never ran, and

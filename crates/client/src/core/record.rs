@@ -103,13 +103,16 @@ pub enum Fact {
     /// Its user has been given what they asked for, or has said that another run takes its place.
     #[n(44)]
     Seen,
+    /// Its request writes a default out, and has this [`work_tag`] without those.
+    #[n(52)]
+    Shortest(#[n(0)] Hash),
     /// A call was about to save its result, so nothing less makes it seen.
     #[n(45)]
     Unsaved,
     /// A call was about to pass on its output, so a mere look at its end does not make it seen.
     #[n(50)]
     Unprinted,
-    /// Its user has said that it is meant even if another worker has its key.
+    /// Its user has said that it is meant even if another worker has its key, or its twin was cancelled.
     #[n(47)]
     Again,
     /// This home has made the left item with this ID, for this job and perhaps others.
@@ -160,6 +163,7 @@ impl Record {
             }
             Fact::Found(worker, Some(key)) => tags.extend(filing_tags(*worker, key)),
             Fact::Unseen(work) => tags.push(*work),
+            Fact::Shortest(work) => tags.push(super::seen::rival_tag(*work)),
             Fact::SavedOn(day, _) => tags.push(day_tag(*day)),
             Fact::Item(id) => tags.push(*id),
             _ => {}

@@ -4,7 +4,11 @@
 //! before a download that broke.
 
 use super::{Book, Core, Entry, Fact, Record, work_tag};
-use sealrun_protocol::{Hash, JobId, job::Verdict};
+use sealrun_protocol::{
+    Hash, JobId,
+    job::{Request, Verdict},
+    message::ParamInfo,
+};
 
 /// How much of a job has reached its user. Each stands in for those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +51,27 @@ impl Given {
 }
 
 impl Book {
+    /// The tag of the request's work with no default written out, if its task has any. Defaults can
+    /// change, so this never stands in for the request's own tag.
+    pub(super) fn shortest_tag(&self, request: &Request, own: Hash) -> Option<Hash> {
+        let infos = &self.worker(request.worker)?.task(request.task()?)?.params;
+        let is_written = |it: &&ParamInfo| {
+            it.default.is_some() && request.params.get(&it.name) == it.default.as_ref()
+        };
+        if !infos.iter().any(|it| is_written(&it)) {
+            return infos.iter().any(|it| it.default.is_some()).then_some(own);
+        }
+        let mut shortest = request.clone();
+        infos.iter().filter(is_written).for_each(|it| _ = shortest.params.remove(&it.name));
+        Some(work_tag(&shortest))
+    }
+
+    pub(super) fn rival_rows(&self, job: JobId) -> Vec<(Hash, u64, JobId)> {
+        let Some(entry) = self.job(job).filter(|it| !it.seen) else { return Vec::new() };
+        let tags = entry.rival_tag().into_iter().chain(entry.shortest.map(rival_tag));
+        tags.map(|tag| (tag, entry.order, job)).collect()
+    }
+
     /// The job of which a request for this work, with no key, would be a repeat.
     pub(super) fn repeated_by(&self, work: Hash) -> Option<JobId> {
         let open = self.tagged(work).find(|(_, entry)| entry.is_open());
@@ -98,6 +123,6 @@ impl Entry {
     }
 }
 
-fn rival_tag(work: Hash) -> Hash {
+pub(super) fn rival_tag(work: Hash) -> Hash {
     Hash::labelled("sealrun/1/client/rival", &[&work.0])
 }

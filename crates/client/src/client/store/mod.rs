@@ -200,8 +200,8 @@ impl<'a> Transaction<'a> {
 
     /// Brings back the open and unseen jobs that would stop any of the drafts.
     pub fn recall_rivals(&mut self, drafts: &[Draft]) -> Result<()> {
-        let tags = drafts.iter().filter_map(|draft| self.state().core.rival_tag(draft));
-        let tags = Vec::from_iter(tags);
+        let tags = drafts.iter().filter_map(|draft| self.state().core.rival_tags(draft));
+        let tags = Vec::from_iter(tags.flatten());
         if tags.is_empty() {
             return Ok(());
         }
