@@ -71,12 +71,14 @@ pub fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<S
     spools.iter_mut().for_each(|spool| drop(spool.path.take_if(is_claimed)));
 }
 
-/// The inputs that requests with the draft's key have yet to send.
+/// The inputs that requests with the draft's key or intent have yet to send.
 pub fn awaited(transaction: &mut Transaction, draft: &Draft) -> Result<Vec<Blob>> {
-    let Some(key) = &draft.key else { return Ok(Vec::new()) };
-    transaction.recall_key(draft.worker, key)?;
+    draft.tags().try_for_each(|tag| transaction.recall_tagged(tag))?;
     let state = transaction.state();
-    let inputs = state.core.book().keyed(draft.worker, key).filter_map(|(_, it)| it.inputs());
+    let book = state.core.book();
+    let keyed = draft.key.iter().flat_map(|key| book.keyed(draft.worker, key));
+    let jobs = keyed.chain(draft.intent.into_iter().flat_map(|intent| book.tagged(intent)));
+    let inputs = jobs.filter_map(|(_, it)| it.inputs());
     Ok(inputs.filter(|it| it.1 == InputUse::Needed).map(|(blob, _)| blob.clone()).collect())
 }
 
