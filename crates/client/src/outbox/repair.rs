@@ -32,26 +32,33 @@ pub fn repair(dir: Arc<dyn Folder>) -> Result<u64> {
         let path = &dir.path().join(&file);
         let segment = Segment::new(dir, &file, dir.edit(&file).at(path)?);
         let is_active = active.as_ref() == Some(&name);
-        match segment.header().and_then(|header| segment.scan(HEADER_BYTES, header)) {
-            Err(Error::Damaged { .. }) => {}
+        let readable = match segment.header().and_then(|it| segment.scan(HEADER_BYTES, it)) {
+            Err(Error::Damaged { .. }) => None,
             // Its index may name records that follow the synced length.
-            Ok(scan) if scan.is_torn && !is_active => {}
+            Ok(scan) if scan.is_torn && !is_active => Some(scan.records.len()),
             other => {
                 other?;
                 continue;
             }
-        }
+        };
         let bytes = dir.read(&file).at(path)?;
         let (records, lost) = segment.salvage(&bytes)?;
-        all_lost += lost;
-        dir.replace(&format!("{file}.damaged"), &bytes).at(path)?;
+        // Another machine may have the whole of its last record, and would get the deletion.
+        let stays = !name.is_by(writer) && readable == Some(records.len());
+        let original = format!("{file}.damaged");
+        if !stays || dir.read(&original).ok().is_none_or(|it| it != bytes) {
+            all_lost += lost;
+            dir.replace(&original, &bytes).at(path)?;
+        }
         if is_active {
             // A new number sends the processes that have the old file open to the new one.
             Segment::create(dir, &name.next(), &records)?;
             segment.set_header(Header { synced: HEADER_BYTES, closed: true })?;
         }
-        Segment::create(dir, &repaired(&name, &bytes), if is_active { &[] } else { &records })?;
-        dir.remove(&file).at(path)?;
+        if !stays {
+            Segment::create(dir, &repaired(&name, &bytes), if is_active { &[] } else { &records })?;
+            dir.remove(&file).at(path)?;
+        }
         index::sweep(dir, |segment, _| segment == name.to_string());
     }
     for writer in manifest::writers(&dir.names().at(dir.path())?) {
