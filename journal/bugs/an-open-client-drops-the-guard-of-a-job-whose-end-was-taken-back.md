@@ -15,3 +15,7 @@ there, and otherwise saves them again (`outbox/unnamed.rs`). One that it had onl
 
 **Tests.** `testing/regressions/client/an-open-client-drops-the-guard-of-a-job-whose-end-was-taken-back.py`; the story
 `an_open_program_saves_an_outcome_again…`.
+
+**Not traced.** After the fix, one keyless job of 807 still passed its guard and ran twice under a load with
+`rsync --inplace`. That load repeats a command if a `fetch` fails after `wait` has returned, when a second run is allowed,
+and that run had such errors. But it did not record which job had them. Seven more runs that did, with 6,250 jobs, had no second run.
