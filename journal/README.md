@@ -160,6 +160,8 @@ keeper is a shim.
 | [People and their keys](people-and-their-keys.md) | What a revocation names, and what stays with a person. |
 | [Worker time](worker-time.md) | How deadlines pass under pauses and wrong boots. |
 | [The known bugs](known-bugs.md) | What became of each. |
+| [Contradictions](contradictions.md) | Where the documents disagreed. |
+| [The check before sending](the-check-before-sending.md) | Why a saved request is judged again. |
 | [A steady CI](steady-ci.md) | The tests that failed now and then. |
 | [The parked work](parked-work.md) | Pools, segments and speed work that are not in the tree. |
 | [What format 6's fixes cost](what-format-6-cost.md) | Speed, disk and waiting. |

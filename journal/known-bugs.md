@@ -12,7 +12,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | What happens | End |
 |---|---|
 | `rsync` or `cp` puts an older outbox over a newer one, or cloned machines overwrite each other's. | [Fixed](names-for-contents.md). |
-| `rsync --delete` takes requests out of a home, and keyless work runs again. | **No fix known.** It restores a backup, and leaves no trace in the home. [Script](../testing/regressions/limits/rsync-with-delete-runs-a-keyless-row-again.py). |
+| `rsync --delete` takes requests out of a home, and keyless work runs again. | **Open.** A file outside the home could notice it. [Script](../testing/regressions/limits/rsync-with-delete-runs-a-keyless-row-again.py). |
 | An outdated list of tasks lets a home send a reagent to a second worker. | [Fixed](bugs/a-left-reagent-runs-on-two-workers-by-an-old-card.md). |
 | A single keyed job that is open on one worker goes to a second. | [Fixed](bugs/an-open-keyed-job-goes-to-a-second-worker.md). |
 | Two homes send one key to workers that share no fleet. | **No fix known.** Nobody sees both requests. [Script](../testing/regressions/limits/a-key-runs-on-two-workers-that-share-no-fleet.py). |
@@ -24,11 +24,12 @@ should hold, and so fails. It may show only one of its row's cases.
 | Two copies of a worker both run a job without `require_key`, after mirrors were lost or restored. | **Open.** [Script](../testing/regressions/limits/two-copies-run-a-job-that-is-no-reagent-twice.py). With one mirror restored and rebooted, the job waited instead. |
 | Two mirrors are lost in a handover, and the worker is later restored while its new set is silent. | **Open.** No script. [The model](handover-model.md) has a trace. |
 | A whole-disk clone starts a job on the instrument that its cut-off original still drives. | **No fix known.** It cannot tell that from a reboot. [Script](../testing/regressions/limits/a-cloned-machine-drives-its-cut-off-originals-instrument.py). |
-| At a fleet's upgrade from 0.4.0, the relay hides a worker whose ticket was withdrawn, and its keys run again. | **Open.** No script. [The model](coordinator-model.md) has a trace. |
+| At a fleet's upgrade from 0.4.0, the relay hides a worker whose ticket was withdrawn, and its keys run again. | Fixed. [Script](../testing/regressions/fleet/upgrade-misses-a-worker-whose-ticket-was-withdrawn.py). |
 | A reload confirms a new `require_key` before the coordinator has that task's keys. | [Fixed](bugs/a-key-runs-again-after-a-reload-has-added-require-key.md). |
 | A restart, with no such command, adds `require_key` or a `fleet` line. Earlier keys can run elsewhere until their upload. | **Open.** [Script](../testing/regressions/limits/a-key-runs-again-after-a-start-has-added-require-key.py). |
 | The coordinator's host goes back while a mirror lies or is old unseen, and gives out spent keys. | **Open.** No script. |
-| Two spellings of a key differ by more than eight zeros. | **Open.** [Script](../testing/regressions/limits/a-key-that-lost-nine-zeros-runs-twice.py). |
+| Two spellings of a key differ by more than eight zeros. | Fixed. [Script](../testing/regressions/limits/a-key-that-lost-nine-zeros-runs-twice.py). |
+| They differ by over 24 zeros inside other text, or by over 8 around several numbers. | **Open.** No script. |
 | An earlier release's key, such as `fC3x` or `40.000`, is respelt. | **No fix known.** Only its hash is left. No script. |
 
 ## A loss
@@ -37,16 +38,17 @@ should hold, and so fails. It may show only one of its row's cases.
 |---|---|
 | The all-clear comes just after another node has died. | [Fixed](bugs/three-all-clears-come-within-a-second-of-power-offs.md). |
 | `worker retire` and `stop --wait` count a copy that has rotted. | [Fixed](bugs/one-flipped-bit-passes-retire-and-the-all-clear.md). |
-| The all-clear and a drain count such a copy until something reads it. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
+| The all-clear counts such a copy until something reads it. A drain no longer does. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
 | A dishonest mirror gives another false pieces, which count as a copy. | **Open.** No script. |
-| A result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
+| In its first hour, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
 | Two restored former members confirm a slow worker's commit, which is then lost with its disk. | **Open.** No script. |
 | A mirror takes damage after a power cut for a torn write, and goes back by one sync. | **Open.** No script. |
 | A backup from before a move to a lab's own mirrors cannot find them once the relay has lost every disk. | **Open.** No script. |
 | A left job never runs after two of three disks are lost. | **No fix known.** A copy of its worker may have run it, and no witness is left. [Script](../testing/regressions/limits/left-job-is-lost-with-two-disks.py). |
 | `resume` does not send a left request that its only mirror has lost. | [Fixed](bugs/resume-does-not-send-a-left-request-that-was-lost.md). |
 | `rotate-key` voids a left cancel that only silent mirrors have. | [Fixed](bugs/rotate-key-during-a-labs-outage-voids-a-left-cancel.md). |
-| A reboot or `stop --kill` loses the logs that a full disk could not take. | **Open.** [Script](../testing/regressions/limits/a-kill-on-a-full-disk-loses-a-jobs-logs.py). |
+| `stop --kill` loses the logs that a full disk could not take. | Fixed. [Script](../testing/regressions/limits/a-kill-on-a-full-disk-loses-a-jobs-logs.py). |
+| So does a reboot. | **Open.** No script. |
 | A worker's disk is lost before a result has reached the mirrors. | **No fix known.** Copying takes time and room. Nobody had the outcome. No script. |
 | A worker's disk and most of its mirrors go together, with results and spent keys. | **No fix known.** No record need be left. No script. |
 | The host reclaims a vanished worker's results within 7 days. | **No fix known.** The host owns those disks. No script. |
@@ -56,18 +58,18 @@ should hold, and so fails. It may show only one of its row's cases.
 
 | What happens | End |
 |---|---|
-| Under load, expired requests ran after a worker's clock had jumped ahead and back. | **Open.** No script. [Those runs](test-runs.md) are untraced, and were not repeated after [the fixes to clocks](worker-time.md). |
+| Under load, expired requests ran after a worker's clock had jumped ahead and back. | **Open.** No script. A deadline just before where a jump landed is forgiven the whole jump, which probably explains [those runs](test-runs.md). |
 | A host hides time, and a worker's clock goes back. Requests are then accepted that much too late. | **Open.** No script. |
 | A worker forgives only its clock's last jump, so left jobs are refused as expired. | [Fixed](bugs/slow-clock-that-is-put-right-voids-left-jobs-and-cancels.md). |
 | So they are after a jump that is put right only after a restart. | **Open.** No script. It was not tried after the fixes to clocks. |
 | A job succeeds after its files were written, deleted or restored under it, as by plain `cp` or within 100 ms. | **No fix known.** Linux does not tell an unprivileged shim who wrote. [Script](../testing/regressions/limits/a-restore-with-plain-cp-succeeds.py). |
-| A restore goes unseen in a job with too many files, or with no inotify instance. | **Open.** No script. |
+| A restore goes unseen in a job with too many files, or with no inotify instance. | **Open.** [Script](../testing/regressions/limits/a-restore-goes-unseen-beyond-the-watch.py). |
 | A job succeeds with lines missing after its run folder was renamed and renamed back. | [Fixed](bugs/a-run-folder-that-is-renamed-back-succeeds-with-lines-missing.md). |
 | A job succeeds after SIGTERM to a compressor behind a shell's pipe, or after a daemon was stopped with one of `outputs` open. | [Fixed](bugs/a-terminated-compressor-succeeds-with-an-empty-file.md). |
 | An outsider's SIGTERM to another writer passes for the task's own. The outcome names that writer. | **No fix known.** The shim cannot learn who signalled. No script. |
-| A writer with a listed daemon's name is stopped, and `outputs` does not name its file. | **Open.** [Script](../testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py). |
+| A writer with a listed daemon's name is stopped, and `outputs` does not name its file. | Fixed. [Script](../testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py). |
 | A background helper crashes, its shell reaps it, and the job succeeds. | **No fix known.** Only the shell learns how it ended. [Script](../testing/regressions/limits/failed-helper-that-the-shell-reaps-succeeds.py). |
-| A shutdown reaches a task before its shim, and the cut run succeeds. | **Open.** [Script](../testing/regressions/limits/shutdown-that-reaches-the-task-first-succeeds.py). |
+| A shutdown reaches a task before its shim, and the cut run succeeds. | **No fix known.** The unit lets jobs finish while systemd stops, so asking it tells nothing. [Script](../testing/regressions/limits/shutdown-that-reaches-the-task-first-succeeds.py). |
 | A task hides a failure behind exit code 0. A result lacks special files, outside links and scratch. | Allowed by the brief. The first is outside the broker, and the outcome tells of the second. |
 | A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **No fix known.** The shim cannot learn who signalled, or whether a helper has finished. [Script](../testing/regressions/limits/term-then-kill-of-a-helpers-group-fails-the-job.py). |
 | A sound task that returns to a checkpoint, or remakes its folder, is `interrupted`. | **No fix known.** Its own writes look like a restore. [Script](../testing/regressions/limits/a-task-that-returns-to-a-checkpoint-is-interrupted.py). |
@@ -75,16 +77,17 @@ should hold, and so fails. It may show only one of its row's cases.
 | After the loss of a worker's disk and most mirrors, a job can get a second outcome. | **Open.** No script. |
 | After that loss, an accepted job ends `unknown`. | **Open.** [Script](../testing/regressions/limits/an-accepted-job-gets-no-outcome-after-three-disks.py). |
 | A power cut interrupts up to 1,024 short jobs that never ran. | **No fix known.** No witness outlasts it. Starting fewer ahead would narrow this, and cost throughput. [Script](../testing/regressions/limits/a-power-cut-interrupts-short-jobs-that-never-ran.py). |
-| So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** No script. |
+| So does a kill of a worker and all its shims, although the machine's memory could tell. | Fixed. [Script](../testing/regressions/runner/a-kill-of-a-worker-and-its-shims-interrupts-jobs-that-never-ran.py). |
 | After a crash, only the lab knows whether an `interrupted` job used its reagent. | Allowed by the brief. A start and its record cannot be one step. |
-| A finished task is `interrupted` by a crash while its output is hashed. | **Open.** No script. |
+| A finished reagent is `interrupted` by a crash while its output is hashed. | Fixed. [Script](../testing/regressions/runner/a-crash-while-output-is-hashed-interrupts-a-finished-run.py). |
+| So is any other task. | **Open.** No script. |
 | A worker's queue ends `interrupted` after a reclaim. | **Open.** A fix was [undone](bugs/a-reclaim-ends-a-returning-workers-queue-as-interrupted.md). [Script](../testing/regressions/hosting/a-reclaim-ends-a-returning-workers-queue-as-interrupted.py). |
 | So it does if the mirrors' disks were lost. | **No fix known.** Its folder could be a backup, or a copy could have run the queue. [Script](../testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py). |
 | One of two mirrors is lost and the other reboots. The queue waits for the owner. | **No fix known.** No witness is left. [Script](../testing/regressions/limits/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py). |
 | `--leave` confirms a request that was refused unheard. | [Fixed](bugs/leave-confirms-a-request-that-was-refused-unheard.md). |
 | Undoing a row's correction after `--again` gives the first run's jobs. | Not reproduced. A tester tried it on ddc48bfc. The steps were not recorded. |
 | A user with a new grant submits while the worker is off, and is refused as revoked. | **Open.** [Script](../testing/regressions/limits/a-job-left-under-a-new-grant-is-refused.py). |
-| The documents disagree on a repeated sheet's time, logins on loopback, and how many users mirrors serve. | **Open.** No script. |
+| The documents disagree on a repeated sheet's time, logins on loopback, and how many users mirrors serve. | [Settled](contradictions.md) for the last. The first two were not checked. |
 
 ## Access
 
@@ -100,9 +103,11 @@ should hold, and so fails. It may show only one of its row's cases.
 | Past members can test guesses of the keys of 0.3.0 and 0.4.0. | **Open.** No script. |
 | A relay that is dialled on loopback passes a login on to another. | **Open.** [Script](../testing/regressions/limits/a-relay-on-loopback-passes-a-login-on.py). |
 | Outside the systemd unit, a task sees other jobs' arguments. | **Open.** [Script](../testing/regressions/limits/task-sees-another-jobs-arguments.py). |
-| There a task can also signal its worker, change its files' modes, and read the account's other secrets. | **Open.** [Script](../testing/regressions/limits/a-task-can-kill-its-worker.py). |
+| There a task can also signal its worker. | Fixed from Linux 6.12 on. [Script](../testing/regressions/limits/a-task-can-kill-its-worker.py). |
+| It can change its worker's files' modes, and read the account's other secrets. | **Open.** No script. |
 | A dishonest mirror, one restored with its memory, or a cut-off clone serves what was revoked or deleted. | **No fix known.** It has the bytes, and need not hear the news. No script. |
-| A revocation is forgotten if it could not be saved, or in a new epoch on an old disk. A download outlasts one by 30 s. | **Open.** [Script](../testing/regressions/limits/a-restart-forgets-a-revocation-on-a-full-disk.py). |
+| A revocation is forgotten if a full disk could not save it. | Fixed. [Script](../testing/regressions/limits/a-restart-forgets-a-revocation-on-a-full-disk.py). |
+| So it is after eight such commands, on a full copy-on-write disk, or in a new epoch on an old disk. A download outlasts one by 30 s. | **Open.** No script. |
 | A stolen key acts as its owner, and opens recorded traffic. A worker's cannot be changed. | Allowed by the brief. It distrusts only the relay. |
 | A token's holder can pass its rate by downloads and policies. Scrapes of metrics have no limit. | **Open.** No script. |
 | Any user can spend a reagent's key for everybody, or fill the ledger of keys. | **Open.** No script. |
@@ -129,8 +134,8 @@ should hold, and so fails. It may show only one of its row's cases.
 | A lab's own mirrors end a grant that was renewed while the worker is off. | **Open.** [Script](../testing/regressions/fleet/own-mirrors-end-a-renewed-grant.py). |
 | After `rotate-key`, a step that another machine sent waits, and only one home can collect from an absent worker. [The parked work](parked-work.md) has that wait too, and its page accounts for its other bugs. | **Open.** [Script](../testing/regressions/limits/a-step-waits-for-good-after-rotate-key.py). |
 | A new worker waits for every node, and one with two mirrors for both. | **Open.** [Script](../testing/regressions/limits/a-new-worker-waits-for-every-node.py). |
-| A power cut during a commit pauses a task with one slot. | **Open.** [Script](../testing/regressions/known/a-power-cut-in-a-commit-pauses-an-instrument.py). |
-| A worker whose run folder was deleted starts nothing until its restart. | **Open.** [Script](../testing/regressions/limits/a-worker-whose-run-folder-was-deleted-starts-nothing.py). |
+| A power cut during a commit pauses a task with one slot. | Fixed. [Script](../testing/regressions/known/a-power-cut-in-a-commit-pauses-an-instrument.py). |
+| A worker whose run folder was deleted starts nothing until its restart. | Fixed. [Script](../testing/regressions/limits/a-worker-whose-run-folder-was-deleted-starts-nothing.py). |
 | A forgotten daemon holds its job's slot for an hour. | **Open.** No script. |
 | A job never ends if its old disk dies after a move. | [Fixed](bugs/a-job-never-ends-if-its-old-disk-dies-after-a-move.md). |
 | A job waits for a hung share in its `PATH`. | Allowed by the brief. It costs only time, and [a cancel ends it](bugs/a-hung-share-in-path-holds-a-job.md). |
@@ -153,13 +158,13 @@ should hold, and so fails. It may show only one of its row's cases.
 | `resume` left expired requests `pending` for 40 s. | Not reproduced. A tester tried it with lost messages. At 30% loss, one `resume` took 40 s. |
 | A restored worker with a wrong clock answered new requests with `unknown`. | **Open.** No script. |
 | Two small disks stayed at 1% while a large one reached 89%. | **Open.** No script. |
-| A mutant that never reads a kept left cancel again survived. | **Open.** No script. |
+| A mutant that never reads a kept left cancel again survived. | Fixed. A story catches `a-kept-cancel-is-never-read`. |
 | After a fleet's revocation, a local `allow` and a replacement, the old key kept a grant. | Not reproduced. A tester tried that sequence, but not from 0.2.0, where it was seen. |
 | Workers took another cluster's mirrors, and lost them with no warning. | Not reproduced. A tester tried it on ddc48bfc, which [has a warning](bugs/a-worker-that-met-another-cluster-stalls.md). |
 | Blobs starved a mirror's thread in 4 of 17 floods. | **Open.** No script. |
 | The fleet's tests became [weaker](review-of-changed-tests.md). | **Open.** No script. Half of the storms harm a node's disk again, and some end with no administrator. The rest was not checked. |
 | Untried since the redesign: the flood's full outage, separate machines, a real NFS server and macOS. The model of handovers has no liars, trims or quotas. Moved mutants were not run again, and CI builds no release profile. | **Open.** No script. |
-| Mirrors grow in an idle week, in the seeds 9100987, 9102627 and 9105447. | **Open.** No script. |
+| Mirrors grow in an idle week, in the seeds 9100987, 9102627 and 9105447. | Not reproduced. Those seeds now take other paths, and pass, as do 1,000 more of that story. |
 | Small jobs were too slow beside the download of 2 GB, on a shared machine. | Not reproduced. A second run, on a quiet machine, passed. |
 | One of 36 load generators hung on 0.4.0 after its jobs had ended. | **Open.** No script. |
 
@@ -167,16 +172,9 @@ should hold, and so fails. It may show only one of its row's cases.
 
 These are open, and have no script.
 
-- [A stricter check](enough-copies.patch), that two mirrors serve each result at an all-clear, failed in seed 105 of 300. It may be too
-  strict about a member that lags, or show a bug.
-- Rot in a left input passes `worker retire`, by the code. Items that are already stranded on retired mirrors are not swept.
-- A blob whose deletion fails is not deleted until the next start. [The parked work](parked-work.md) has a fix.
-- A cancelled row without a key, which a replaced identity had left, runs with its sheet's repeat.
-- A worker that is forced to leave its fleet can say "it never will" while its key is still claimed.
-- Two mirrors whose clocks stay ahead move a running worker's time, and can get a job cancelled that was just accepted.
-- A helper that only inherits a pipe, writes a result and outlives its task's `kill` fails a sound job.
-- A former owner who is made owner again while an administrator stays owner after losing that office. That was seen once.
+- Items that are already stranded on retired mirrors are not swept.
+- A worker that is forced to leave its fleet can say "it never will" before its key is freed.
 - A sole administrator whose only file of the fleet is damaged is locked out.
 - On a tight disk, restoring a worker and its quorum during an upload loses the bytes that were given back. The job is `interrupted`.
-- A backup from before the run folder existed misses that folder if it is restored under another parent.
-- A kill while a cancelled job's output is set aside makes it `interrupted`. An export that meets a compaction can list a job twice.
+- A client's clock that steps ahead by over 5 minutes stretches a request's deadline.
+- `fleet cancel` with a left job's first ID misses it once the worker has accepted its extension.

@@ -85,17 +85,21 @@ fn a_left_cancel_spends_its_key_under_a_fast_clock() -> Told {
 }
 
 #[test]
-fn an_expired_left_cancel_stops_a_left_request_whose_client_waits() -> Told {
+fn an_expired_left_cancel_stops_a_job_that_was_accepted_after_its_deadline() -> Told {
     let mut story = on_three_nodes()?;
+    story.world.command(0, Command::Pause { task: None });
     story.world.query(1, ClientMessage::Tasks);
+    story.world.run_for(200 * SECOND)?;
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("quick") };
+    let job = story.world.submit(1, vec![draft])[0];
     story.world.run_for(SECOND)?;
     story.world.switch_off(WORKER);
-    let draft = Draft { leave: true, key: Some("FC1".into()), ..story.draft("quick") };
-    let job = story.world.submit(1, vec![draft])[0];
+    story.world[Who::Client(0)].skew_ms = -200_000;
     story.leave_cancel_lasting(20 * SECOND)?;
-    story.world.run_for(30 * SECOND)?;
     story.boot_at(0)?;
-    assert_eq!(story.world.status(0).map(|it| it.keys), Some(1));
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    story.world.run_for(20 * SECOND)?;
+    assert_eq!(story.world.status(0).map(|it| (it.keys, it.queued)), Some((1, 0)));
     assert!(!story.world.checker.has_run(job));
     Ok(())
 }
