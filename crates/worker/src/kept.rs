@@ -187,7 +187,10 @@ mod tests {
         assert_eq!(fs::read_link(dir.join("copy/out/link"))?, dir);
         let others = Vec::from_iter((0..20).map(|number| format!("out/{number}")));
         others.iter().try_for_each(|name| fs::write(all[0].path.join(name), "T"))?;
+        all[1].copy_to(&dir.join("copy"))?;
+        fs::write(all[0].path.join("out/reads"), "TGCA")?;
         assert_eq!(all[0].copy_to(&dir.join("copy")).unwrap_err().kind(), ErrorKind::AlreadyExists);
+        assert_eq!(fs::read(dir.join("copy/out/reads"))?, b"ACGT");
         assert!(others.iter().all(|name| dir.join("copy").join(name).exists()));
         all.into_iter().try_for_each(Kept::remove)?;
         assert!(list(dir)?.is_empty() && dir.join("copy/out/reads").exists());
