@@ -201,13 +201,18 @@ impl Book {
     /// The names of the workers that may have spent keys which it lacks.
     pub fn awaited(&self, office: Office, view: &View) -> Vec<String> {
         let Office { round, is_census, .. } = office;
-        let workers = view.workers.iter().filter(|(id, it)| self.lacks(id, it, office, view));
+        let is_wanted = |id: &FactId| !view.waived.contains(&(round, *id));
+        let lacking = |(id, it): &(&FactId, &Party)| self.lacks(id, it, office, view);
+        let lacking = Vec::from_iter(view.workers.iter().filter(lacking));
+        let workers = lacking.iter().map(|&(id, worker)| {
+            // Its user knows it by its own name. It needs another only if that would give up a namesake.
+            let is_shared = || lacking.iter().any(|it| it.0 != id && it.1.name == worker.name);
+            let other = view.awaited_names.get(id).filter(|it| **it != worker.name && is_shared());
+            (id, other.unwrap_or(&worker.name))
+        });
         // No upload can show that a ticket had no other holder.
         let holders = view.earlier_holders.iter().filter(|_| is_census);
-        let all = workers
-            .map(|(id, it)| (id, view.awaited_names.get(id).unwrap_or(&it.name)))
-            .chain(holders);
-        let names = all.filter(|(id, _)| !view.waived.contains(&(round, **id))).map(|it| it.1);
+        let names = workers.chain(holders).filter(|(id, _)| is_wanted(id)).map(|it| it.1);
         BTreeSet::from_iter(names).into_iter().cloned().collect()
     }
 
