@@ -63,8 +63,9 @@ pub fn has_lapsed<D: Disk>(
     let held = bulletins(store, ends.fleet)?;
     let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version()).map(|it| &it.1);
     let is_excluded = rules.readers.is_fleets_own(reader)
-        && newest
-            .is_some_and(|it| it.excludes(ends.version, rules.readers.aliases(reader), worker));
+        && newest.is_some_and(|it| {
+            it.excludes(ends.version, rules.readers.aliases(reader), worker, time_ms)
+        });
     let is_renewed = |tags| newest.is_some_and(|it| it.renews(ends.version, tags, time_ms));
     Ok(is_excluded
         || ends.of(reader).is_some_and(|it| it.time_ms <= time_ms && !is_renewed(it.tags)))

@@ -50,9 +50,14 @@ impl<'a> Access<'a> {
         (!tasks.is_empty()).then(|| tasks.into_iter().collect())
     }
 
-    /// The workers on which a person has a grant. `None` for all.
-    pub(super) fn workers_of(&self, person: &str) -> Option<BTreeSet<&'a str>> {
-        self.held_by(person).map(|grant| grant.worker.as_deref()).collect()
+    /// When a person's last grant on each worker ends. `None` is for all workers, or for never.
+    pub(super) fn workers_of(&self, person: &str) -> BTreeMap<Option<&'a str>, Option<u64>> {
+        let mut ends = BTreeMap::new();
+        for grant in self.held_by(person) {
+            let end = ends.entry(grant.worker.as_deref()).or_insert(grant.expires_ms);
+            *end = end.zip(grant.expires_ms).map(|(a, b)| a.max(b));
+        }
+        ends
     }
 
     /// Those of the grant, and of this identity's being its person or in its group.

@@ -50,11 +50,13 @@ pub(super) struct Contents {
     ends: Option<BTreeMap<GrantTag, Option<u64>>>,
     #[n(7)]
     pub summary: Option<Summary>,
-    /// For each person who has no grant on all workers, those on which they have one. Each is the
-    /// start of a first address.
+    /// By the start of the first address of each person who has no endless grant on all workers.
     #[n(8)]
-    reach: Option<BTreeMap<u64, Vec<u64>>>,
+    reach: Option<BTreeMap<u64, Vec<Reach>>>,
 }
+
+/// The start of a worker's address, or none for all, and when a person's last grant on it ends.
+type Reach = (Option<u64>, Option<u64>);
 
 #[derive(Encode, Decode)]
 pub(super) struct Summary {
@@ -186,11 +188,14 @@ impl Bulletin {
         ends.is_some_and(|ends| tags.iter().all(|tag| ends.get(tag).is_some_and(lasts)))
     }
 
-    /// Whether it is later than that version, and leaves the reader no grant on that worker.
-    pub fn excludes(&self, version: u64, reader: Aliases, worker: Address) -> bool {
+    /// Whether it is later than that version, and leaves the reader no grant on that worker at that time.
+    pub fn excludes(&self, version: u64, reader: Aliases, worker: Address, time_ms: u64) -> bool {
         let reach = self.claims().filter(|it| it.version > version).and_then(|it| it.reach);
         let workers = reader.0.iter().rev().find_map(|alias| reach.as_ref()?.get(alias));
-        workers.is_some_and(|it| !it.contains(&start_of(worker)))
+        let covers = |(on, end): &Reach| {
+            on.is_none_or(|it| it == start_of(worker)) && end.is_none_or(|it| time_ms < it)
+        };
+        workers.is_some_and(|it| !it.iter().any(covers))
     }
 
     /// Whether its signer is in office, as far as a mirror that holds these for the fleet can tell.
@@ -310,13 +315,17 @@ fn readers(
 }
 
 /// Those with the fewest workers come first, so that most people fit.
-fn reach(roster: &Roster) -> BTreeMap<u64, Vec<u64>> {
+fn reach(roster: &Roster) -> BTreeMap<u64, Vec<Reach>> {
     let (access, workers) = (Access::of(roster), roster.parties(Kind::Worker));
     let workers = workers.filter_map(|(_, it)| Some((&*it.name, start_of(it.address()?))));
     let workers = BTreeMap::from_iter(workers);
     let mut people = Vec::from_iter(roster.present(Kind::Person).filter_map(|(person, _)| {
-        let own = access.workers_of(&person.name)?.into_iter().filter_map(|it| workers.get(it));
-        Some((start_of(person.addresses()[0]), Vec::from_iter(own.copied())))
+        let ends = Some(access.workers_of(&person.name)).filter(|it| it.get(&None) != Some(&None));
+        let own = ends?.into_iter().filter_map(|(on, end)| match on {
+            Some(name) => Some((Some(*workers.get(name)?), end)),
+            None => Some((None, end)),
+        });
+        Some((start_of(person.addresses()[0]), Vec::from_iter(own)))
     }));
     people.sort_by_key(|(_, own)| own.len());
     let mut room = MAX_REACH;
