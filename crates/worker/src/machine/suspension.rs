@@ -67,7 +67,7 @@ impl<D: Disk> Worker<D> {
     /// It belongs in the entry that accepts the job.
     pub(super) fn pass_hold_to(&mut self, job: JobId, key: Hash) -> Result {
         self.await_release(job, Hold::Cancel)?;
-        // A sheet may have several equal rows without a key, so only a release ends their hold.
+        // A sheet may have several equal rows without a key, so only their user ends their hold.
         match self.open_keyless_request(job)? {
             Some(_) => Ok(()),
             None => self.record(Record::HeldKey(key, false)),
@@ -185,13 +185,21 @@ impl<D: Disk> Worker<D> {
             return Ok(Some("this user may no longer run its task, so it stays suspended"));
         }
         self.record(Record::Released(job, by))?;
+        self.end_hold_on_work(job, by)?;
+        self.end_hold(job).map(|()| None)
+    }
+
+    /// Once the present key has decided on a held job that it sent or released, that work is its own affair.
+    /// A former key's job does not count, since a home that cancels it by its ID may yet repeat its row.
+    pub(super) fn end_hold_on_work(&mut self, job: JobId, by: GrantId) -> Result {
         if self.state.held.contains_key(&job)
+            && self.state.voucher(&job).is_some_and(|it| it.id == by)
             && let Some(request) = self.open_keyless_request(job)?
             && let Some(work) = self.held_key(&self.state.grants[&by], &request)
         {
             self.record(Record::HeldKey(work, false))?;
         }
-        self.end_hold(job).map(|()| None)
+        Ok(())
     }
 
     /// Puts the job back in the queue, unless its grant still suspends it.

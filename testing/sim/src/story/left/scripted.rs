@@ -245,6 +245,25 @@ fn a_replaced_keys_left_cancel_holds_every_repeat_without_a_key_until_one_is_rel
 }
 
 #[test]
+fn a_hold_on_work_ends_once_the_present_key_cancels_its_own_repeat() -> Told {
+    let (mut story, draft, job) = replace_after_a_left_cancel(None)?;
+    story.guests_card()?;
+    story.world.command(0, Command::Resume { pause: None, task: None });
+    let found = Record::Job(job, Fact::Found(story.world.worker.address(), None));
+    story.world.transact(GUEST, |it| it.commit(vec![found]));
+    story.world.cancel(GUEST, job);
+    story.world.run_for(Duration::from_secs(60))?;
+    let draft = Draft { again: true, ..draft };
+    let repeat = story.world.submit(GUEST, vec![draft.clone()])[0];
+    story.ensure_unstarted(repeat)?;
+    story.world.cancel(GUEST, repeat);
+    story.world.run_for(Duration::from_secs(60))?;
+    let later = story.world.submit(GUEST, vec![draft])[0];
+    story.go_on_until(|story| story.world.checker.has_run(later))?;
+    story.ensure_unstarted(repeat)
+}
+
+#[test]
 fn a_replaced_keys_left_cancel_holds_its_job_until_that_is_released() -> Told {
     let (mut story, _, job) = replace_after_a_left_cancel(Some("FC1"))?;
     let grant = story.guests_card()?.grant.expect("it has the name");
