@@ -40,7 +40,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | `worker retire` and `stop --wait` count a copy that has rotted. | [Fixed](bugs/one-flipped-bit-passes-retire-and-the-all-clear.md). |
 | The all-clear counts such a copy until something reads it. A drain no longer does. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
 | A dishonest mirror gives another false pieces, which count as a copy. | **Open.** No script. |
-| In its first hour, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
+| Until it has a third copy, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
 | Two restored former members confirm a slow worker's commit, which is then lost with its disk. | **Open.** No script. |
 | A mirror takes damage after a power cut for a torn write, and goes back by one sync. | **Open.** No script. |
 | A backup from before a move to a lab's own mirrors cannot find them once the relay has lost every disk. | **Open.** No script. |
@@ -77,7 +77,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | After the loss of a worker's disk and most mirrors, a job can get a second outcome. | **Open.** No script. |
 | After that loss, an accepted job ends `unknown`. | **Open.** [Script](../testing/regressions/limits/an-accepted-job-gets-no-outcome-after-three-disks.py). |
 | A power cut interrupts up to 1,024 short jobs that never ran. | **No fix known.** No witness outlasts it. Starting fewer ahead would narrow this, and cost throughput. [Script](../testing/regressions/limits/a-power-cut-interrupts-short-jobs-that-never-ran.py). |
-| So does a kill of a worker and all its shims, although the machine's memory could tell. | Fixed. [Script](../testing/regressions/runner/a-kill-of-a-worker-and-its-shims-interrupts-jobs-that-never-ran.py). |
+| So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** A fix [ran a reagent twice](bugs/a-task-can-clear-the-table-of-claims-and-a-reagent-runs-twice.md), and was undone. [Script](../testing/regressions/limits/a-kill-of-a-worker-and-its-shims-interrupts-jobs-that-never-ran.py). |
 | After a crash, only the lab knows whether an `interrupted` job used its reagent. | Allowed by the brief. A start and its record cannot be one step. |
 | A finished reagent is `interrupted` by a crash while its output is hashed. | Fixed. [Script](../testing/regressions/runner/a-crash-while-output-is-hashed-interrupts-a-finished-run.py). |
 | So is any other task. | **Open.** No script. |
@@ -178,3 +178,5 @@ These are open, and have no script.
 - On a tight disk, restoring a worker and its quorum during an upload loses the bytes that were given back. The job is `interrupted`.
 - A client's clock that steps ahead by over 5 minutes stretches a request's deadline.
 - `fleet cancel` with a left job's first ID misses it once the worker has accepted its extension.
+- Under `rsync --inplace`, two loads each ran one job twice, of 1,111 and 807. Seven traced loads did not. The load's own retries may be the cause.
+- A client that stays open across `rotate-key` can save its old card, and `--leave` is then refused until the worker is reached.
