@@ -1,20 +1,26 @@
 //! Clients' messages wait here, so that the rest of their link's events can pass them.
 //!
 //! A worker's link and a mirror's also carry what commits wait for. After an outage, seconds of
-//! clients' work would lie ahead of that.
+//! clients' work would lie ahead of that. Senders take turns, as in the relay's queues, so that a
+//! newcomer does not wait for all of it either.
 
 use sealrun_protocol::{
     Envelope,
-    route::{Delivery, LinkEvent},
+    route::{Delivery, LinkEvent, Route},
 };
-use std::{collections::VecDeque, task::Poll};
+use std::{
+    collections::{HashMap, VecDeque},
+    task::Poll,
+};
 
-/// Beyond this, they wait in the link and then in the relay.
-const MAX_BYTES: usize = 4 << 20;
+/// Beyond this, they wait in the link and then in the relay, and so does all that is behind them. It holds
+/// the requests that a relay lets into a rush, with their repeats.
+const MAX_BYTES: usize = 32 << 20;
 
 pub struct Siding {
     can_wait: fn(&Envelope) -> bool,
-    waiting: VecDeque<Delivery>,
+    waiting: HashMap<Route, VecDeque<Delivery>>,
+    turns: VecDeque<Route>,
     bytes: usize,
     /// The link was not read to its end, so it will wake nobody.
     was_full: bool,
@@ -22,7 +28,8 @@ pub struct Siding {
 
 impl Siding {
     pub fn new(can_wait: fn(&Envelope) -> bool) -> Self {
-        Self { can_wait, waiting: VecDeque::new(), bytes: 0, was_full: false }
+        let (waiting, turns) = Default::default();
+        Self { can_wait, waiting, turns, bytes: 0, was_full: false }
     }
 
     /// The link's next event that cannot wait.
@@ -34,7 +41,9 @@ impl Siding {
                     if Envelope::decode(&delivery.head).is_ok_and(|it| (self.can_wait)(&it)) =>
                 {
                     self.bytes += size(&delivery);
-                    self.waiting.push_back(delivery);
+                    let queue = self.waiting.entry(delivery.from).or_default();
+                    self.turns.extend(queue.is_empty().then_some(delivery.from));
+                    queue.push_back(delivery);
                 }
                 Poll::Ready(event) => return Some(event),
                 Poll::Pending => return None,
@@ -43,11 +52,19 @@ impl Siding {
     }
 
     pub fn pop(&mut self) -> Option<Delivery> {
-        let call = self.waiting.pop_front().inspect(|call| self.bytes -= size(call));
+        let sender = self.turns.pop_front()?;
+        let queue = self.waiting.get_mut(&sender).expect("it has a turn");
+        let delivery = queue.pop_front().inspect(|it| self.bytes -= size(it));
+        if queue.is_empty() {
+            self.waiting.remove(&sender);
+        } else {
+            self.turns.push_back(sender);
+        }
         if self.waiting.is_empty() {
             self.waiting.shrink_to(16);
+            self.turns.shrink_to(16);
         }
-        call
+        delivery
     }
 
     pub fn has_more(&self) -> bool {
@@ -81,4 +98,17 @@ fn a_reply_passes_the_calls_that_there_is_room_for_and_they_keep_their_order() {
     assert!(popped.eq((0..3).map(call)) && calls.has_more());
     assert_eq!([(); 2].map(|()| calls.read_past(&mut next)), [Some(LinkEvent::Up), None]);
     assert!(!calls.has_more());
+}
+
+#[test]
+fn a_newcomer_passes_a_backlog() {
+    let delivery = |(connection, data): (_, &'static str)| {
+        let (from, head) = (Route::Back { node: 0, connection }, Envelope::Leave.encode());
+        Poll::Ready(LinkEvent::Delivery(Delivery { from, head, data: data.into() }))
+    };
+    let mut link = [(1, "a"), (1, "b"), (1, "c"), (2, "new")].into_iter().map(delivery);
+    let mut siding = Siding::new(|_| true);
+    assert_eq!(siding.read_past(|| link.next().unwrap_or(Poll::Pending)), None);
+    let order = Vec::from_iter(std::iter::from_fn(|| siding.pop()).map(|it| it.data));
+    assert_eq!(order, ["a", "new", "b", "c"]);
 }

@@ -1,7 +1,12 @@
 use crate::rig::{Caller, Chain, append};
 use sealrun_link::Link;
 use sealrun_mirror::{Config, Error, Host};
-use sealrun_protocol::mirror::{Answer, ToMirror};
+use sealrun_protocol::{
+    Envelope,
+    mailbox::Message,
+    mirror::{Answer, ToMirror},
+    route::{Delivery, LinkCommand, LinkEvent, Route},
+};
 use std::{fs, os::unix::fs::FileExt, path::Path, process::Command, time::Duration};
 
 /// The last host's lock may linger in its thread, or in a child that another test is starting.
@@ -40,6 +45,29 @@ async fn a_host_serves_until_it_finds_damage_and_then_is_someone_else() {
     relay.emit(caller.call(ToMirror::Read(1, None), &[]));
     assert!(matches!(serving.await.unwrap(), Err(Error::Damaged(_))));
     assert_ne!(open().identity().address(), address);
+}
+
+#[tokio::test]
+async fn a_workers_call_passes_clients_questions_and_all_are_answered() {
+    const QUESTIONS: u64 = 1000;
+    let dir = tempfile::tempdir().unwrap();
+    let host = open_when_free(dir.path());
+    let ((control, relay), (bulk, _bulk_relay)) = (Link::pair(), Link::pair());
+    for connection in 0..QUESTIONS {
+        let question = Message::Locate(host.identity().address(), connection, None);
+        let (from, head) =
+            (Route::Back { node: 0, connection }, Envelope::Mailbox(question).encode());
+        relay.emit(LinkEvent::Delivery(Delivery { from, head, data: Default::default() }));
+    }
+    relay.emit(Caller::new(0, host.identity().public()).call(ToMirror::Probe, &[]));
+    let _serving = tokio::spawn(host.serve(control, bulk));
+    let mut are_for_the_worker = Vec::new();
+    while are_for_the_worker.len() <= QUESTIONS as usize {
+        if let LinkCommand::Send(datagram) = relay.command().await.unwrap() {
+            are_for_the_worker.push(Envelope::is_reply(&datagram.to[0].1));
+        }
+    }
+    assert_eq!(are_for_the_worker.iter().position(|&it| it), Some(0));
 }
 
 #[test]
