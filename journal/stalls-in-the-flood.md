@@ -1,7 +1,10 @@
 # What a commit waits for in the flood
 
 **Problem.** `sealrun-lab flood --crash-hot --history 30000` stalled a journal of ddc48bfc for 1,111, 1,017 and 1,597 ms, against a limit of 1,000.
-In turn with it, 0.4.0 had 473, 244 and 453. **Four causes are mended, and the test still fails.** Nothing was bisected.
+In turn with it, 0.4.0 had 473, 244 and 453. **Three causes are mended, and the test still fails.** Nothing was bisected.
+
+The mend of a fourth is only [a patch](stalls-in-the-flood.patch). It is a timer with no test of its effect, and it did not reach the limit.
+The product, which has 1 to 3, was not measured in that form.
 
 A temporary build logged each call to a mirror at every hop, and each long turn of a worker's loop with its wait for a core. Figures "from inside" are
 that build's, and leave out the first 1.2 s. All runs are without link-time optimization, on guests with 32 vCPUs. "Withheld" is the vCPU-seconds that
@@ -65,8 +68,8 @@ With all four, `transfer` (F3) passed at full size in 138 s, at 1.015 bytes a by
 
 ## Cost
 
-- **On one machine, the flood's p99 is 122 to 141 s, against 73 to 80.** The slower runs also had the busier host.
-- A job waits up to 30 ms more on a crowded machine, and up to 10 s for its turn. A worker or a mirror may hold 32 MiB of waiting messages.
+- **With the patch, the one-machine flood's p99 is 122 to 141 s, against 73 to 80.** The slower runs also had the busier host.
+- With it, a job waits up to 30 ms more on a crowded machine, and up to 10 s for its turn. A worker or a mirror may hold 32 MiB of waiting messages.
 - A worker's `waiting_for` misses a job that is held up behind 64 other users, until their turns have passed.
 
 ## What is left

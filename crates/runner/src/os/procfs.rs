@@ -3,7 +3,6 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
@@ -36,13 +35,6 @@ pub fn check_numbers() -> io::Result<()> {
 /// `None` if that cannot be told.
 pub(super) fn has_called_exec(pid: Pid) -> Option<bool> {
     Status::of(pid).map(|status| status.flags & PF_FORKNOEXEC == 0)
-}
-
-/// How much of a core it has had, if it wants one now.
-pub(super) fn used_if_runnable(pid: Pid) -> Option<Duration> {
-    field(pid, "status", "State").filter(|state| state.starts_with('R'))?;
-    let times = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
-    times.split(' ').next()?.parse().ok().map(Duration::from_nanos)
 }
 
 /// The `ssh` that keeps a shared connection open differs from a client only by its title, which

@@ -12,7 +12,6 @@ use std::path::Path;
 use std::process::Child;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
-use std::time::Duration;
 
 use rustix::process::{self, Pid, Resource};
 use syscalls::{Errno, Sysno, syscall};
@@ -177,11 +176,6 @@ impl Process {
     /// Whether the program is known to have run.
     pub fn has_started(&self) -> bool {
         if self.reaped { self.has_run } else { procfs::has_called_exec(self.pid) == Some(true) }
-    }
-
-    /// Whether it wants a core, and has had one for less than this.
-    pub fn is_owed(&self, share: Duration) -> bool {
-        !self.reaped && procfs::used_if_runnable(self.pid).is_some_and(|used| used < share)
     }
 
     /// Its number may have gone to another process since it was reaped.

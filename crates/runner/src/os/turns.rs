@@ -6,10 +6,10 @@
 //!
 //! Nothing but timing depends on it, so after any error a job starts without a turn.
 
+use std::io;
 use std::num::NonZero;
 use std::thread;
 use std::time::Duration;
-use std::{fs, io};
 
 use libc::{IPC_CREAT, IPC_NOWAIT, SEM_UNDO, c_int, sembuf};
 use sealrun_protocol::Hash;
@@ -18,13 +18,7 @@ use super::check;
 
 /// The holders may be frozen, or stuck on another worker's disk.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// While turns change hands, the line is only long. To pass it then would add to the overload.
-const LONGEST_LINE: Duration = Duration::from_secs(10);
 const FEWEST_TURNS: usize = 2;
-/// Runnable threads for each core, beyond which a turn begins with a pause.
-const CROWD: f64 = 2.0;
-const PAUSE_PER_THREAD: Duration = Duration::from_millis(6);
-const LONGEST_PAUSE: Duration = Duration::from_millis(30);
 
 /// The semaphores of the set.
 const FREE: u16 = 0;
@@ -60,21 +54,8 @@ impl Turns {
 
     /// Waits for a turn, but not for long, counting what the caller has `waited` already.
     pub fn take(self, waited: Duration) -> Option<Turn> {
-        let wait = |most: Duration, waited| {
-            self.apply(&[step(FREE, -1, SEM_UNDO)], most.saturating_sub(waited)).is_ok()
-        };
-        let last_user = self.last_user();
-        let is_taken = wait(LONGEST_WAIT, waited)
-            || self.last_user() != last_user && wait(LONGEST_LINE, waited.max(LONGEST_WAIT));
-        let turn = is_taken.then(|| Turn(self))?;
-        thread::sleep(threads_per_core().map_or(Duration::ZERO, pause));
-        Some(turn)
-    }
-
-    /// The process that last took or gave back a turn.
-    fn last_user(self) -> c_int {
-        // SAFETY: this command takes no pointer.
-        unsafe { libc::semctl(self.0, FREE.into(), libc::GETPID) }
+        let wait = LONGEST_WAIT.saturating_sub(waited);
+        self.apply(&[step(FREE, -1, SEM_UNDO)], wait).ok().map(|()| Turn(self))
     }
 
     fn apply(self, steps: &[sembuf], wait: Duration) -> io::Result<()> {
@@ -93,20 +74,6 @@ impl Drop for Turn {
     }
 }
 
-/// Turns come less often while other work, such as a rush of logins, crowds the machine.
-fn pause(threads_per_core: f64) -> Duration {
-    PAUSE_PER_THREAD.mul_f64((threads_per_core - CROWD).max(0.0)).min(LONGEST_PAUSE)
-}
-
-/// Those that are runnable now, on the whole machine. See proc_loadavg(5).
-fn threads_per_core() -> Option<f64> {
-    let load = fs::read_to_string("/proc/loadavg").ok()?;
-    let runnable: u32 = load.split([' ', '/']).nth(3)?.parse().ok()?;
-    // SAFETY: it takes no pointer.
-    let cores = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_CONF) };
-    (cores > 0).then(|| f64::from(runnable) / cores as f64)
-}
-
 fn step(sem_num: u16, sem_op: i16, flags: c_int) -> sembuf {
     sembuf { sem_num, sem_op, sem_flg: flags as i16 }
 }
@@ -115,12 +82,6 @@ fn step(sem_num: u16, sem_op: i16, flags: c_int) -> sembuf {
 mod tests {
     use super::*;
     use std::time::Instant;
-
-    #[test]
-    fn only_a_crowd_makes_a_pause() {
-        assert_eq!([0.5, 2.0, 4.0, 900.0].map(|it| pause(it).as_millis()), [0, 0, 12, 30]);
-        assert!(threads_per_core() > Some(0.0));
-    }
 
     #[test]
     fn turns_are_limited_and_nobody_waits_for_long() {

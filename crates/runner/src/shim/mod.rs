@@ -188,9 +188,6 @@ impl<'a> Shim<'a> {
             self.send(&wire::encode(&Report::Done(offer.ticket, finished))?)?;
             // After the report, since a large scratch folder takes a while.
             self.remove_scratch();
-            // Otherwise Linux can starve a core's other threads for as long as short tasks follow
-            // each other there. See `journal/stalls-in-the-flood.md`.
-            std::thread::yield_now();
         }
         self.leave(None);
         Ok(())

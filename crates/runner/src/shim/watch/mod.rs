@@ -27,8 +27,6 @@ const QUIET: Duration = Duration::from_millis(10);
 const EXEC_TAKES: Duration = Duration::from_millis(2);
 /// A task that runs for longer gives up its turn, so that turns do not limit how many run.
 const TURN_LASTS: Duration = Duration::from_millis(10);
-/// One that waits for a core keeps it up to this long. Otherwise a busy machine would start ever more.
-const LONGEST_TURN: Duration = Duration::from_millis(200);
 /// A job that is still running this long after its first output has its logs saved as they
 /// come. Counted from the spawn, a busy machine would give short jobs folders, and get busier.
 const SAVE_AFTER: Duration = Duration::from_millis(200);
@@ -300,12 +298,7 @@ impl Watch<'_> {
     }
 
     fn handle_timers(&mut self, now: Instant) {
-        if let Some((_, turn)) = self.turn.take_if(|(at, _)| *at <= now)
-            && now < self.began + LONGEST_TURN
-            && self.process.is_owed(TURN_LASTS)
-        {
-            self.turn = Some((now + TURN_LASTS / 2, turn));
-        }
+        self.turn.take_if(|(at, _)| *at <= now);
         if self.report_at.is_some_and(|at| at <= now) {
             self.report_run();
         }
