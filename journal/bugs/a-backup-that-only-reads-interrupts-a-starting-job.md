@@ -2,7 +2,7 @@
 
 **Open.** Found by a model that tested the operator's tools.
 
-**How it showed.** A job without `require_key` is `interrupted` if, in its first 500 ms, a backup resets a parent folder's access time and makes a file above that. A job that was started ahead, or has no inotify instance, is exposed too.
+**How it showed.** A job without `require_key` is `interrupted` if, in its first 500 ms, a backup resets a parent folder's access time and makes a file above that. A job that was started ahead, has no inotify instance, or lies under a folder that its account cannot list, is exposed too.
 
 **Cause.** Folders' times cannot tell that from a rename that was undone.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The shim left the pipes unread, and let the time run on.
 
-**Fix.** For a reagent, the time during which a pipe may be full does not count.
+**Fix.** For a reagent, that time does not count.
 
 **Cost.** A task that hangs meanwhile ends only by a cancel, or once there is room.
 

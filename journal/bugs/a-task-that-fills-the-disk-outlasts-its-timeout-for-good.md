@@ -6,8 +6,8 @@
 
 **Cause.** [Its timeout stood still](a-full-disk-stalls-a-task-until-its-timeout-fails-it.md) whenever its logs could not be saved.
 
-**Fix.** It stands still only for a reagent, and only while a pipe may be full.
+**Fix.** It stands still only for a reagent.
 
-**Cost.** Other tasks can time out on a full disk. A reagent that fills both its pipe and the disk needs a cancel.
+**Cost.** Other tasks can time out on a full disk. A reagent that fills the disk needs a cancel.
 
 **Test.** `testing/regressions/runner/a-task-that-fills-the-disk-outlasts-its-timeout-for-good.py`.

@@ -33,25 +33,27 @@ pub struct TreeWatch {
     /// By their watches, whose numbers rise.
     folders: BTreeMap<i32, PathBuf>,
     changes: Vec<(PathBuf, Change)>,
-    has_moved: bool,
+    /// `None` while it cannot tell, since a folder above is not watched.
+    has_moved: Option<bool>,
 }
 
 impl TreeWatch {
     /// It watches only the folders `above` until it is told to [begin](Self::begin).
     pub fn new(parent: &Path, name: &Path, above: &[File]) -> io::Result<Self> {
-        let watch = Self {
+        let mut watch = Self {
             events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
             parent: parent.into(),
             name: name.into(),
             folders: BTreeMap::new(),
             changes: Vec::new(),
-            has_moved: false,
+            has_moved: Some(false),
         };
         for folder in above {
             let path = format!("/proc/self/fd/{}", folder.as_raw_fd());
             match inotify::add_watch(&watch.events, path, WatchFlags::MOVE_SELF) {
+                Ok(_) => {}
                 // Only a folder that may be listed can be watched.
-                Ok(_) | Err(rustix::io::Errno::ACCESS) => {}
+                Err(rustix::io::Errno::ACCESS) => watch.has_moved = None,
                 Err(error) => return Err(error.into()),
             }
         }
@@ -63,7 +65,7 @@ impl TreeWatch {
     }
 
     /// Whether a folder above it had been renamed when the changes were last taken.
-    pub fn has_moved(&self) -> bool {
+    pub fn has_moved(&self) -> Option<bool> {
         self.has_moved
     }
 
@@ -77,7 +79,9 @@ impl TreeWatch {
         let mut is_whole = true;
         for (watch, flags, name) in self.read_events() {
             is_whole &= !flags.contains(ReadFlags::QUEUE_OVERFLOW);
-            self.has_moved |= flags.contains(ReadFlags::MOVE_SELF);
+            if flags.contains(ReadFlags::MOVE_SELF) {
+                self.has_moved = Some(true);
+            }
             let path = self.folders.get(&watch).zip(name).map(|(folder, name)| folder.join(name));
             let path = path.filter(|it| it.starts_with(&self.name));
             let change = CHANGES.iter().find(|it| flags.intersects(it.0)).map(|it| it.1);

@@ -43,7 +43,7 @@ impl FileCheck {
     }
 
     /// As of the last look.
-    pub fn has_moved(&self) -> bool {
+    pub fn has_moved(&self) -> Option<bool> {
         self.watch.has_moved()
     }
 

@@ -60,8 +60,9 @@ impl Verdict {
         self.end.as_ref()
     }
 
-    pub fn is_shut_down(&self) -> bool {
-        self.is_shut_down
+    /// As by `worker stop --kill`, which warns the shim first.
+    pub fn was_killed(&self) -> bool {
+        self.is_shut_down && self.end == Some(End::Signalled(libc::SIGKILL as _))
     }
 
     pub fn remarks(&mut self) -> &mut Remarks {

@@ -2,7 +2,7 @@
 
 mod store;
 
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -209,9 +209,7 @@ impl Watch<'_> {
 
     /// By leaving its pipes unread. Any other task keeps its timeout, since it may be what fills the disk.
     fn holds_up_a_reagent(&self) -> bool {
-        self.disk_failing
-            && self.offer.launch.consumes
-            && self.logs.pipes().any(|(_, pipe)| may_be_full(pipe))
+        self.disk_failing && self.offer.launch.consumes
     }
 
     /// Returns whether no process is left.
@@ -420,7 +418,7 @@ impl Watch<'_> {
         if let Some(file) = self.files.as_mut().and_then(|it| it.look(self.out.lifetime().end)) {
             self.verdict.handle_rewound(file);
         }
-        let watched = self.files.as_ref().map(FileCheck::has_moved);
+        let watched = self.files.as_ref().and_then(FileCheck::has_moved);
         if watched.unwrap_or_else(|| self.moves.has_moved(&self.shim.parents)) {
             self.verdict.handle_replaced();
         }
@@ -450,10 +448,4 @@ impl Watch<'_> {
             self.is_marked = folders::open_private(&mark).is_ok();
         }
     }
-}
-
-/// A write that does not fit into a pipe's last page takes a new one, so half of it may go unused.
-fn may_be_full(pipe: BorrowedFd) -> bool {
-    let size = rustix::pipe::fcntl_getpipe_size(pipe).unwrap_or(0) as u64;
-    rustix::io::ioctl_fionread(pipe).is_ok_and(|held| held >= size / 2)
 }

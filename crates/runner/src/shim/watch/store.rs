@@ -58,7 +58,7 @@ impl Watch<'_> {
                 return true;
             };
             self.shim.show_unsaved(true);
-            if self.verdict.is_shut_down() || self.shim.children.take_signals() {
+            if self.verdict.was_killed() {
                 self.shim.lock.mark_spared();
             }
             if !std::mem::replace(&mut has_warned, true) {
