@@ -104,7 +104,7 @@ Ten runs in a row, the 20-minute outage and the form without `--crash-hot` were 
 
 Later code [failed twice of twice on a quiet host](../starts-without-a-semaphore.md#with-cheaper-jobs-and-no-throttle), with stalls of 1.3 and 1.5 s just after the relay came back.
 
-Those were [traced and mended](../stalls-in-the-flood.md), with three other causes, and the turns changed. The test, now stricter, then had stalls of 1,101 and 633 ms, and of
+Those were [traced and mended](../stalls-in-the-flood.md), with two other causes. With a patch to the turns as well, the stricter test had stalls of 1,101 and 633 ms, and of
 1,118 ms without `--crash-hot`. So this stays open.
 
 **Tests.** `a_workers_call_passes_clients_questions_and_all_are_answered` shows a mirror's order. `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
