@@ -11,6 +11,7 @@ mod handovers;
 mod left;
 mod locate;
 mod maintenance;
+mod probes;
 mod reclaim;
 mod tenure;
 
@@ -73,6 +74,7 @@ pub struct Mirror<D> {
     /// Replies in order, each with the place that must be synced first.
     held: VecDeque<(Place, Datagram)>,
     held_bytes: u64,
+    probes: probes::Probes,
     commands: VecDeque<LinkCommand>,
     /// The relay has not yet shown that its directory has this mirror's keys.
     publishing: bool,
@@ -115,6 +117,7 @@ impl<D: Disk> Mirror<D> {
             cleaner: Cleaner::default(),
             held: VecDeque::new(),
             held_bytes: 0,
+            probes: Default::default(),
             commands: VecDeque::new(),
             publishing: false,
             gate: Gate::default(),
@@ -180,7 +183,7 @@ impl<D: Disk> Mirror<D> {
         if self.store.is_blocked() {
             self.follow_up_at.get_or_insert(now.tick + FOLLOW_UP);
         }
-        Ok(())
+        Ok(self.probes.begin(&mut self.store, now.tick)?)
     }
 
     pub fn handle_synced(&mut self, now: Now) -> Result<(), Error> {
@@ -188,6 +191,8 @@ impl<D: Disk> Mirror<D> {
             self.follow_up_at = Some(now.tick + FOLLOW_UP);
         }
         self.release();
+        let answers = self.probes.handle_synced(self.store.log.disk.synced()?);
+        self.commands.extend(answers.into_iter().map(LinkCommand::Send));
         if self.space.needs_measuring(&self.store) {
             self.maintenance_at = now.tick;
         }

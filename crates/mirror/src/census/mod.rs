@@ -163,11 +163,14 @@ impl Census {
         self.judge(worker);
     }
 
-    /// Takes the data of an [`Envelope::Census`]. Returns the datagram to send in answer.
-    pub fn handle_message(&mut self, data: &[u8]) -> Option<Datagram> {
+    /// Takes the data of an [`Envelope::Census`]. Returns the datagram to send in answer, and
+    /// whether a probe of the disk must pass first.
+    pub fn handle_message(&mut self, data: &[u8]) -> Option<(Datagram, bool)> {
         match codec::decode(data).ok()? {
-            Message::Poll(poll) => (self.peers.contains_key(&poll.asker))
-                .then(|| datagram(poll.asker, &Message::Reply(self.answer(&poll)))),
+            Message::Poll(poll) => self.peers.contains_key(&poll.asker).then(|| {
+                let reply = Message::Reply(self.answer(&poll));
+                (datagram(poll.asker, &reply), poll.needs_probe == Some(true))
+            }),
             Message::Reply(reply) => {
                 self.handle_reply(reply);
                 None

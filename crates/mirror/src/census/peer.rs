@@ -26,6 +26,9 @@ pub struct Peer {
     page_from: Address,
     open: Option<Open>,
     count: Option<Count>,
+    /// It stays set until a probe passes, so that a disk which hangs ends up uncounted.
+    needs_probe: bool,
+    probed_at: Duration,
 }
 
 /// The workers that one mirror finds short.
@@ -39,6 +42,7 @@ struct Open {
     nonce: u64,
     sent_at: Duration,
     workers: Vec<Address>,
+    needs_probe: bool,
 }
 
 struct Count {
@@ -55,15 +59,21 @@ impl Peer {
         now: Duration,
     ) -> Poll {
         let workers = questions.iter().map(|(worker, _)| *worker).collect();
-        (self.open, self.due_at) = (Some(Open { nonce, sent_at: now, workers }), now + PATIENCE);
-        Poll { asker, nonce, questions, known: self.short.digest(), from: self.page_from }
+        self.open = Some(Open { nonce, sent_at: now, workers, needs_probe: self.needs_probe });
+        self.due_at = now + PATIENCE;
+        let (known, needs_probe) = (self.short.digest(), self.needs_probe.then_some(true));
+        Poll { asker, nonce, questions, known, from: self.page_from, needs_probe }
     }
 
     /// Returns the workers that were asked about, if this answers the open poll.
     pub fn take_reply(&mut self, reply: &mut Reply) -> Option<Vec<Address>> {
-        let Open { sent_at, workers, .. } = self.open.take_if(|open| open.nonce == reply.nonce)?;
+        let Open { sent_at, workers, needs_probe, .. } =
+            self.open.take_if(|open| open.nonce == reply.nonce)?;
         self.due_at = sent_at + POLL_EVERY;
         self.count = reply.view.map(|view| Count { view, short: reply.short, asked_at: sent_at });
+        if needs_probe && self.count.is_some() {
+            (self.needs_probe, self.probed_at) = (false, sent_at);
+        }
         if let Some(page) = reply.page.take() {
             let from = std::mem::replace(&mut self.page_from, page.next.unwrap_or_default());
             self.short.replace(from, page);
@@ -71,12 +81,13 @@ impl Peer {
         Some(workers)
     }
 
-    /// When the last poll was sent that it has answered with a count.
+    /// When the last poll was sent that it has answered with a count, after a probe of its disk.
     pub fn counted_at(&self) -> Duration {
-        self.count.as_ref().map_or(Duration::ZERO, |count| count.asked_at)
+        self.probed_at
     }
 
     pub fn hasten(&mut self) {
+        self.needs_probe = true;
         if let (None, Some(count)) = (&self.open, &self.count) {
             self.due_at = count.asked_at + LEAST_PAUSE;
         }

@@ -141,7 +141,7 @@ impl Cluster {
         census.end_review();
         while let Some(poll) = self.censuses[index].poll_datagram(self.now) {
             let asked = self.censuses.iter_mut().find(|it| Route::control(it.own) == poll.to[0].0);
-            let reply = asked.unwrap().handle_message(&poll.data).unwrap();
+            let (reply, _) = asked.unwrap().handle_message(&poll.data).unwrap();
             self.censuses[index].handle_message(&reply.data);
             bytes += poll.data.len() + reply.data.len();
         }

@@ -35,6 +35,9 @@ pub struct Poll {
     /// Where the next page of that list begins.
     #[n(4)]
     pub from: Address,
+    /// An all-clear will rest on the reply, so that must follow a probe of the disk.
+    #[n(5)]
+    pub needs_probe: Option<bool>,
 }
 
 #[derive(Encode, Decode)]

@@ -36,13 +36,15 @@ impl<D: Disk> Mirror<D> {
             !self.surveyor.has_moved(worker) && !self.surveyor.is_settled(worker)
         });
         let are_registers_copied = self.registers.may_lose_a_disk();
-        Report { are_registers_copied, ..self.census.report(&with_items, now.tick) }
+        let report = self.census.report(&with_items, now.tick);
+        let counted_at = report.counted_at.min(self.probes.passed_at);
+        Report { are_registers_copied, counted_at, ..report }
     }
 
-    /// Has every other mirror polled that has not been since then. Returns whether all have answered
-    /// such a poll.
+    /// Has every mirror count, and probe its disk, unless it has since then. Returns whether all have.
     pub fn recount(&mut self, since: Duration) -> bool {
-        self.census.recount(since)
+        self.probes.want(since);
+        self.census.recount(since) && self.probes.passed_at >= since
     }
 
     /// The institute of each worker, by which the census names it.

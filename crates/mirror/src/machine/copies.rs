@@ -287,7 +287,13 @@ impl<D: Disk> Mirror<D> {
     }
 
     fn tell(&mut self, asker: Address, ask: &Ask, answer: Answer) {
+        // A former member drops its own copies on the strength of these.
+        let needs_probe = ask.reread.is_some()
+            && matches!(answer, Answer::Digest(_, None) | Answer::Page(_) | Answer::Lacking(..));
         let datagram = Message::Tell(ask.worker, ask.nonce, answer).to(asker, &self.identity);
-        self.commands.push_back(LinkCommand::Send(datagram));
+        match needs_probe {
+            true => self.probes.hold(datagram),
+            false => self.commands.push_back(LinkCommand::Send(datagram)),
+        }
     }
 }

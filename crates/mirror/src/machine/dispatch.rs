@@ -53,8 +53,11 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Census) => {
-                let reply = self.census.handle_message(&delivery.data);
-                self.commands.extend(reply.map(LinkCommand::Send));
+                match self.census.handle_message(&delivery.data) {
+                    Some((reply, true)) => self.probes.hold(reply),
+                    Some((reply, false)) => self.commands.push_back(LinkCommand::Send(reply)),
+                    None => {}
+                }
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {

@@ -236,6 +236,12 @@ impl<D: Disk> Log<D> {
         });
     }
 
+    /// Starts a sync that must reach the disk, although nothing has changed.
+    pub fn probe(&mut self) -> io::Result<SyncTicket> {
+        self.write_mark(self.durable.place.segment)?;
+        Ok(self.disk.start_sync())
+    }
+
     /// Takes note of finished syncs. Returns whether the mark moved.
     pub fn handle_synced(&mut self) -> io::Result<bool> {
         self.eraser.advance(&mut self.disk)?;

@@ -83,6 +83,12 @@ impl World {
         self.nodes[node].blobs().expect("it is running").blobs.set_over_quota(workers);
     }
 
+    /// No sync that it starts from now on ends within that time.
+    #[cfg(test)]
+    pub fn hang_disk(&mut self, node: usize, span: std::time::Duration) {
+        self[Who::Node(node)].syncing.1 = self.now + span;
+    }
+
     /// Returns the code of what is silent just now, having tried to confirm it with `code`.
     #[cfg(test)]
     pub fn try_reclaim(&mut self, node: usize, code: Option<String>) -> Option<String> {

@@ -81,6 +81,26 @@ fn a_drain_counts_only_copies_that_have_been_read() -> Told {
 }
 
 #[test]
+fn a_drain_counts_no_disk_that_hangs() -> Told {
+    let (mut it, [leaver, ..]) = Absence::settled(0, 4)?;
+    it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+    it.estate.results = it.run_reagents(OWNER)?;
+    it.run_for(A_WHILE)?;
+    it.world().switch_off(WORKER);
+    it.world().access.loses_surveys = true;
+    it.drain(leaver);
+    it.wait(|it| it.members().contains(&leaver).then(|| "it stays a member".into()))?;
+    it.run_for(A_WHILE)?;
+    (0..4).filter(|&node| node != leaver).for_each(|node| it.world().hang_disk(node, 3 * A_WHILE));
+    it.world().access.loses_surveys = false;
+    let held = it.world().nodes[leaver].usage()[0];
+    it.run_for(2 * A_WHILE)?;
+    assert!(held > 0 && it.world().nodes[leaver].usage()[0] == held, "it has dropped its copy");
+    it.retire_once_drained(leaver)?;
+    it.check_estate()
+}
+
+#[test]
 fn left_inputs_follow_two_moves_that_no_survey_came_between() -> Told {
     for seed in 0..4 {
         let (mut it, [a, b, c]) = Absence::settled(seed, 5)?;
