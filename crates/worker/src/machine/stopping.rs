@@ -72,6 +72,7 @@ impl<D: Disk> Worker<D> {
         let Some(proof) = &mut self.stop_proof else { return Ok(()) };
         let facts = Facts {
             is_quiet: self.scheduler.is_idle(self.now.tick) && self.scheduler.storing() == 0,
+            has_outcome: self.commits.has_outcome(),
             members: self.journal.mirrors().map(PublicKeys::address).collect(),
             last_entry: self.journal.last_seq(),
             committed: self.journal.committed(),

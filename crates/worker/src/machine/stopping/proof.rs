@@ -30,6 +30,8 @@ enum Stage {
 pub struct Facts {
     /// No job is running, and no result is on its way into the journal.
     pub is_quiet: bool,
+    /// One awaits its commit. Only after that can a recount ask for its result's spare copy.
+    pub has_outcome: bool,
     pub members: Vec<Address>,
     pub last_entry: u64,
     pub committed: u64,
@@ -72,7 +74,7 @@ impl StopProof {
             (self.stage, self.members) = (Stage::Storing, facts.members);
         }
         match self.stage {
-            Stage::Storing if facts.is_quiet => {
+            Stage::Storing if facts.is_quiet && !facts.has_outcome => {
                 (self.stage, self.round) = (Stage::Recounting, self.round + 1);
                 return Some(Request::Recount(self.round));
             }
