@@ -9,6 +9,9 @@ used ddc48bfc's program, at loads of 40 to 115 on 32 cores.
 | `sheet-of-reagents-stalls-a-fleets-worker-for-others` | Its wait of 6 s did not recur. Six runs had 0.8 to 1.8 s. | The same. Six more had 0.5 or 0.6 s. |
 | `revoked-member-blocks-a-guessed-key` | It failed once on [the parked work](parked-work.md), and in none of 1,350 runs here. | Nothing. Its cause is unknown. |
 
+`an-absent-workers-data-moves-back-and-forth` once found a worker's mirror at another cluster's URL. It runs five clusters at once, and the rig
+could give out a port twice: 29 of 2,000 draws of 20 ports had a repeat. It no longer can. The failure did not recur in 24 runs before that fix.
+
 Four have not been traced: the outside load's wait at a home's lock in seed 203513, the one failure of
 `rot_in_every_copy_is_repaired_from_the_others`, F2's "replays caused a journal write", and the set-ups that two scripts retry.
 

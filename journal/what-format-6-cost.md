@@ -15,6 +15,9 @@ ddc48bfc and 82b81526 ran in turn, three times each, on an otherwise idle machin
 
 Trivial jobs run at 0.78 of their former rate, by the medians. A large result shows no change beyond the noise.
 
+Later fixes were timed in the same way. The 30,000 jobs took 9.3 and 7.1 s at 03744e01, whose third run passed our limit of 70 s for the whole
+command, and 7.7, 7.0 and 7.5 s at a41b4911. Those jobs have no `require_key`, so a reagent's new syncs are not in these figures.
+
 ## Not timed
 
 Each bug's page has its own cost. These are the widest.

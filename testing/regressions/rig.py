@@ -62,10 +62,17 @@ def outrank_other_scripts():
         Path("/proc/self/autogroup").write_text("-15")
 
 
+GIVEN_PORTS = set()
+
+
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """Never one twice, since two clusters of a script would then join each other."""
+    while True:
+        with socket.socket() as probe:
+            probe.bind(("127.0.0.1", 0))
+            if (port := probe.getsockname()[1]) not in GIVEN_PORTS:
+                GIVEN_PORTS.add(port)
+                return port
 
 
 def run_case(case):
