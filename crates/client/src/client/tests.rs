@@ -153,7 +153,10 @@ async fn submissions_side_by_side_share_a_signature_but_no_error() {
 
     let mixed = join_all([100, 7, 101, 101, 102].map(submit)).await;
     let stopped = |it: &_| matches!(it, Err(Error::Plan(PlanError::AlreadyOpen(_))));
-    assert_eq!(Vec::from_iter(mixed.iter().map(stopped)), [false, true, false, true, false]);
+    // Either twin may reach the outbox first.
+    let (first, second) = if mixed[2].is_ok() { (2, 3) } else { (3, 2) };
+    assert!([0, first, 4].iter().all(|&it| mixed[it].is_ok()), "{mixed:?}");
+    assert!([1, second].iter().all(|&it| stopped(&mixed[it])), "{mixed:?}");
     assert_eq!(home.open().await.resume().await.unwrap().len(), 103);
 }
 
