@@ -62,17 +62,16 @@ def outrank_other_scripts():
         Path("/proc/self/autogroup").write_text("-15")
 
 
-GIVEN_PORTS = set()
+# Below those that Linux gives out, so that no socket takes one while its node is down.
+UNGIVEN_PORTS = random.SystemRandom().sample(range(20000, 30000), 10000)
 
 
 def free_port():
     """Never one twice, since two clusters of a script would then join each other."""
     while True:
-        with socket.socket() as probe:
-            probe.bind(("127.0.0.1", 0))
-            if (port := probe.getsockname()[1]) not in GIVEN_PORTS:
-                GIVEN_PORTS.add(port)
-                return port
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port := UNGIVEN_PORTS.pop()))
+            return port
 
 
 def run_case(case):
