@@ -52,10 +52,9 @@ def case_a_result_that_both_holders_have_survives_the_workers_disk():
         second_machine(rig)
         confirmed = rig.job("status", "w/K1", user="office")
         need(confirmed["state"] == "succeeded", f"the job should have succeeded: {confirmed}")
-        expect_set_up(
-            [stored(rig, name) > 90000 for name in "abc"] == [True, True, False],
-            "a and b should be its holders",
-        )
+        holds = [stored(rig, name) > 90000 for name in "abc"]
+        need(sum(holds) >= 2, f"a confirmed result has too few holders: {holds}")
+        expect_set_up(holds == [True, True, False], "a and b should be its holders")
 
         # A week passes, but for ten seconds.
         set_clock(rig, "+3600")
