@@ -30,3 +30,6 @@ Each bug's page has its own cost. These are the widest.
 - A lab's own mirrors serve a fleet's people only while most of the relay's nodes answer.
 - Workers' folders, mirrors' folders and homes become format 6. It was not read for a release first, so there is no way back to
   ddc48bfc, and all machines of one home must upgrade together. The wire gained only optional fields.
+
+Format 6 departs from the rule that a stored format is read one release before it is written, since its fixes could not wait.
+So there is no way back to an earlier release once a folder has been opened.
