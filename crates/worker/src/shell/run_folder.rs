@@ -54,6 +54,10 @@ impl Shell {
                 .with_context(|| format!("cannot take over {former}, which may hold jobs' output; move it away to go without it"))?;
             ensure!(!is_news, Restart);
         }
+        if self.is_recovery {
+            // The former folder may belong to the account that makes the first start.
+            return Ok(());
+        }
         self.launcher.files().note_serving();
         Ok(self.worker.set_run_folder(&present.to_string_lossy())?)
     }
