@@ -27,6 +27,7 @@ pub struct RealHost {
     folders: Folders,
     supervisor: SupervisorId,
     former_names: Vec<PathBuf>,
+    probes: os::Probes<()>,
     place: Hash,
     /// The [`proof`]s of earlier supervisors.
     proofs: Vec<Vec<u8>>,
@@ -66,6 +67,7 @@ impl RealHost {
             folders,
             supervisor,
             former_names,
+            probes: os::Probes::new(),
             place,
             proofs,
             found: [].into(),
@@ -110,6 +112,21 @@ impl RealHost {
             && holder.tasks().is_ok_and(|it| it.is_empty())
     }
 
+    /// The one that has its handovers. A silent one is waited for, unless the supervisor ran here.
+    fn former_folder_of(&mut self, supervisor: SupervisorId) -> io::Result<Option<OtherFolder>> {
+        let ran_here = self.is_own(supervisor);
+        for name in &self.former_names {
+            let list = |it: &Path| drop(Folders::at(it.into()).handover_names());
+            if (!ran_here || self.probes.ask(name, list)?.is_some())
+                && let Some(other) = OtherFolder::at(name, supervisor)
+                && !folders::is_same(name, &self.folders.name)
+            {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+
     fn holder(&self, shim: ShimId) -> io::Result<Option<SlotHolder>> {
         let folders = match self.elsewhere.get(&shim.supervisor) {
             Some(Some(other)) => other.folders(),
@@ -147,10 +164,7 @@ impl Host for RealHost {
         for &supervisor in supervisors {
             if self.here.iter().all(|it| it.supervisor != supervisor)
                 && self.elsewhere.get(&supervisor).is_none_or(Option::is_none)
-                && let Some(other) = self.former_names.iter().find_map(|it| {
-                    OtherFolder::at(it, supervisor)
-                        .filter(|_| !folders::is_same(it, &self.folders.name))
-                })
+                && let Some(other) = self.former_folder_of(supervisor)?
             {
                 // From another container, only their locks show.
                 let slots = other.folders().slots()?.into_iter();
