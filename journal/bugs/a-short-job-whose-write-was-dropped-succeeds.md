@@ -1,10 +1,15 @@
 # A short job without `require_key` succeeds with zeros after a dropped write
 
-**Open.** Found by a model that reviewed the exceptions in the guarantees. `testing/regressions/limits/a-short-job-whose-write-was-dropped-succeeds.py` shows it.
+**Found by** a model that reviewed the exceptions in the guarantees. `testing/regressions/limits/a-short-job-whose-write-was-dropped-succeeds.py` shows it.
 
 The disk drops a write, another program syncs that file and so takes the error, and the job ends within 5 s.
 
 **Cause.** Only `syncfs` then still tells of it, and [such jobs are spared that](a-write-dropped-in-a-jobs-first-seconds-succeeds.md).
 
-**What was weighed.** Setting `SYNC_AFTER` to zero would end it. Every small job with a file would then wait for all that its neighbours
-have written, such as a result of 2 GB, which small jobs are promised not to do. We know of no call that asks for the error without the sync.
+**Fix.** The blocks of a dropped write stay unwritten, so once they read as zeros, `SEEK_HOLE` finds them. A short job with such a file now gets the sync,
+which gives the verdict. A sparse file alone fails nothing. Syncing after every job would make small jobs wait for a neighbour's 2 GB.
+
+**Cost.** One more pass over a short job's files, and a sync of the disk if one is sparse.
+
+**Still open,** with no script: a write that leaves no hole when the shim looks. It overwrote older blocks, its file was copied and deleted,
+its pages were dropped only afterwards, or the file system shows no holes. ZFS is not asked, since it would sync its pool.

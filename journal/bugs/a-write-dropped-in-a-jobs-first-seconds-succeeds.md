@@ -10,6 +10,6 @@
 That call also reports an older failure that nobody has collected, so one more comes before a reagent is claimed. The thread is gone.
 
 **Cost.** A reagent's start and end each wait for a sync of the disk. An older failure can interrupt one job without `require_key`,
-or one that was started ahead. [Short jobs](a-short-job-whose-write-was-dropped-succeeds.md) stay open.
+or one that was started ahead. [Short jobs](a-short-job-whose-write-was-dropped-succeeds.md) have their own page.
 
 **Test.** `testing/regressions/runner/a-write-dropped-in-a-jobs-first-seconds-succeeds.py`.

@@ -52,7 +52,7 @@ pub use slot_lock::{SlotHolder, SlotLock};
 pub use spawn::{Command, Process, leave_log, search_path, spawn_self, take_channels};
 pub use tree::{Entry, copy_readable, fingerprint, remove_tree, sync_tree, unlock, walk};
 pub use turns::{Turn, Turns};
-pub use writeback::failed_write;
+pub use writeback::{failed_write, has_holes};
 
 /// The most that a task can make a pipe hold, unless the system's own limit was raised.
 pub const MAX_PIPE_BYTES: u64 = 1 << 20;

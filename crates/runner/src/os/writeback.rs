@@ -7,6 +7,8 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
+use rustix::fs::{SeekFrom, seek};
+
 use super::{check, walk};
 use crate::folders::is_lasting;
 
@@ -35,4 +37,25 @@ pub fn failed_write(root: &Path) -> io::Result<Option<io::Error>> {
         Err(error) if failure.is_none() && !is_lasting(&error) => Err(error),
         _ => Ok(failure),
     }
+}
+
+/// Whether a file of this tree has bytes that are neither on the disk nor in memory. A sparse file
+/// has, and so has one whose dropped write now reads as zeros, whoever was told of the error.
+pub fn has_holes(root: &Path) -> bool {
+    // ZFS would sync its whole pool to answer: see `zfs_dmu_offset_next_sync` in zfs(4).
+    const ZFS: rustix::fs::FsWord = 0x2fc1_2fc1;
+    if rustix::fs::statfs(root).is_ok_and(|it| it.f_type == ZFS) {
+        return false;
+    }
+    let mut is_found = false;
+    let _ = walk(root, |entry| {
+        if !is_found
+            && entry.bytes() > 0
+            && let Ok(file) = entry.open()
+        {
+            is_found = seek(&file, SeekFrom::Hole(0)).is_ok_and(|at| at < entry.bytes());
+        }
+        Ok(())
+    });
+    is_found
 }

@@ -10,7 +10,7 @@ use crate::shim::logs::MEMORY_BYTES;
 use crate::shim::unstored::Unstored;
 use crate::{End, inputs, os};
 
-/// A shorter job that can be run again is spared a sync of the whole disk.
+/// A shorter job that can be run again is spared a sync of the whole disk, unless a file has holes.
 const SYNC_AFTER: Duration = Duration::from_secs(5);
 
 impl Watch<'_> {
@@ -86,9 +86,11 @@ impl Watch<'_> {
     /// Not tried again: after a failed sync, the next may succeed with the data lost. The worker
     /// asks about files that are not synced here, once it has read them.
     fn sync_files(&mut self, has_files: bool) {
+        let collected = self.shim.folders.job(self.offer.launch.job);
+        let has_holes = || os::has_holes(&collected) || os::has_holes(&self.workspace);
         if self.order.is_none()
             && (has_files || self.offer.launch.has_inputs)
-            && (self.offer.launch.consumes || self.began.elapsed() >= SYNC_AFTER)
+            && (self.offer.launch.consumes || self.began.elapsed() >= SYNC_AFTER || has_holes())
             && let Err(error) = self.writes.finish()
         {
             self.verdict.handle_failed_write(&error);
