@@ -88,14 +88,20 @@ impl Clock {
 
     /// Moves an earlier time to where it is as far from now as it truly was.
     pub fn past_skips(&self, time_ms: u64) -> u64 {
-        // The journal gets the last one only once the mirrors have been heard.
+        time_ms.saturating_add(self.skipped_after(time_ms))
+    }
+
+    /// Likewise, and past a jump that the journal gets only once the mirrors have been heard. They
+    /// may yet show that this time did pass, so nothing may be decided by it.
+    pub fn for_reports(&self, time_ms: u64) -> u64 {
+        let time_ms = self.past_skips(time_ms);
         let is_new = |it: &Skip| {
             it.to_ms > time_ms
                 && !self.skips.contains_key(&it.to_ms)
                 && self.time_ms() < it.to_ms + JUMP_MS
         };
         let new_ms = self.last_jump().filter(is_new).map_or(0, |_| self.retracted_ms(true));
-        time_ms.saturating_add(self.skipped_after(time_ms) + new_ms)
+        time_ms.saturating_add(new_ms)
     }
 
     /// What the wall clock showed at that worker time.
@@ -103,7 +109,7 @@ impl Clock {
         // Only a later receipt, for a request from an older card, has a time within a skip.
         let next = self.skips.range(time_ms + 1..).next();
         let is_skipped = next.is_some_and(|(to_ms, len_ms)| time_ms + len_ms > *to_ms);
-        let time_ms = if is_skipped { self.past_skips(time_ms) } else { time_ms };
+        let time_ms = if is_skipped { self.for_reports(time_ms) } else { time_ms };
         let known = self.offsets.range(..=time_ms).next_back().or(self.offsets.first_key_value());
         let (&since_ms, &offset_ms) = known.unwrap_or((&0, &0));
         let skipped_ms = self.skipped_after(time_ms) - self.skipped_after(time_ms.max(since_ms));
@@ -179,4 +185,24 @@ impl Clock {
 
 fn are_apart(earlier: &Reading, later: &Reading, ms: u64) -> bool {
     earlier.time_ms + ms <= later.time_ms && earlier.ran_ms + ms <= later.ran_ms
+}
+
+#[test]
+fn a_jump_that_the_journal_lacks_does_not_reorder_a_receipt_and_a_later_refusal() {
+    const HOUR_MS: u64 = 3600 * 1000;
+    let mut clock = Clock::default();
+    let glitch = |clock: &mut Clock, hours| {
+        for wall_ms in [0, hours * HOUR_MS, 0] {
+            clock.advance(Now { wall_ms, tick: Duration::ZERO });
+        }
+        clock.last_jump().unwrap()
+    };
+    let first = glitch(&mut clock, 1000);
+    clock.apply_skip(first);
+    glitch(&mut clock, 1);
+    // The request was dated before both, and has a day to live.
+    let accepted_ms = clock.time_ms() - clock.skipped_after(24 * HOUR_MS);
+    let refused_ms = clock.time_ms() + 1000;
+    assert_eq!(clock.past_skips(accepted_ms) + 1000, clock.past_skips(refused_ms));
+    assert_eq!(clock.past_skips(0), first.len_ms);
 }
