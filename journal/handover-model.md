@@ -48,7 +48,7 @@ the last of those.
 | Promise | States, with all three replaced |
 |---|---|
 | Every majority has a committed result though a disk is lost, and no mirror keeps one whose deletion it has. | 550,617 |
-| Every majority has a confirmed left request, and no job starts after its left cancel was confirmed. | 2,276,896 |
+| Every majority has a confirmed left request, and no job starts after its left cancel was confirmed. | 2,276,896, before sealed members took items |
 | No read is served that began after a revocation. | 579,900 |
 | Nor is one that began after a deletion. | 297,765 |
 
@@ -60,7 +60,7 @@ the last of those.
 | Those are listed after the seal. | An item is confirmed between the list and the seal. |
 | A member that stays takes the union, even if its log is level. | The witness gives a receipt, so a majority lacks the result. |
 | A deletion beats the union. | A member that lags brings the result back. |
-| A sealed member takes no left item, and a user counts receipts within one set. | A cancel is confirmed on no majority, and its job starts. |
+| A sealed member's receipt for an item needs most of the next set's too, and a user counts receipts within one set. | A cancel is confirmed on no majority, and its job starts. |
 | A check of the policy names its set. A sealed member answers none, not even its own. | Two former members serve a user whom the new set has revoked. |
 | A member that has rebooted since its receipt keeps its copy, and doubts. | A power cut before the decision frees every copy. |
 | A reclaim voids a receipt. | Two newcomers open empty, and elect an old backup. |

@@ -1,6 +1,6 @@
 # One node that dies while data spreads to a new node leaves absent workers' sets sealed, so their results cannot be fetched and no job can be left
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/hosting/a-node-that-dies-during-a-handover-withholds-absent-workers-results.py` shows it.
+Found by a model that tested the real programs. `testing/regressions/hosting/a-node-that-dies-during-a-handover-withholds-absent-workers-results.py` shows it.
 
 **What a host does.** Adds a fourth node while 12 workers are off. The nodes are 100 ms apart. One old node dies while the mirrors are moving
 the journals. No node has rebooted, and the other three stay up.
@@ -19,4 +19,5 @@ Only a finished handover opens it. But `Case::whom_to_ask` (crates/mirror/src/ha
 **The same mistake elsewhere.** From the code: the handovers that follow every reboot, drain and new disk have the same window. With a
 thousand absent workers and 64 attempts at a time, some are always in it.
 
-**Lead.** Once a set is sealed, let a majority of members that do not doubt their stores finish, to the same members, as a worker would.
+**Fix.** The set stays sealed, but [serves results](node-that-dies-in-a-handover-strands-results.md) and
+[takes left items](../items-left-in-a-handover.md).

@@ -64,7 +64,7 @@ impl Cluster {
         let learnt = request.chain().and_then(|it| Acceptor::learn(acceptor.as_ref(), worker, it));
         *acceptor = learnt.or(acceptor.take());
         let is_in_pool = &|seat: &Seat| seat.0 != puppet;
-        let asked = Asked { mirror: identity, sender, holding: *holding, is_in_pool };
+        let asked = Asked { mirror: identity, sender, target: None, holding: *holding, is_in_pool };
         acceptor.as_mut().map_or(Reply::Refused, |it| it.handle(request, &asked))
     }
 

@@ -16,7 +16,7 @@ mod chain;
 mod set;
 
 pub use chain::{Chain, Consent, Handover, Offer, Receipt};
-pub use set::{Set, SetId};
+pub use set::{MAX_SEATS, Set, SetId};
 
 use crate::{Address, mirror::Position};
 use minicbor::{Decode, Encode};

@@ -117,6 +117,10 @@ pub struct Word {
     /// That of the members. Only answers that name the same one add up to a majority.
     #[n(5)]
     pub set: Option<SetId>,
+    /// Whatever the answer, it has kept the item amid a handover. That counts once a majority of each
+    /// of these sets, which may come next, has it too.
+    #[n(6)]
+    pub kept_for: Option<Vec<Vec<Address>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

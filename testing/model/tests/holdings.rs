@@ -41,7 +41,7 @@ fn a_left_request_is_found_and_a_left_cancel_is_obeyed() {
     let scenario = Scenario { leaves: true, ..writing(&[Entry::Start]) };
     for promise in [LEFT_IS_FOUND, CANCEL_HOLDS] {
         fail(promise, &SHORT_FILLS, "BCD", scenario);
-        fail(promise, &[LeftWhileSealed, ReceiptsOfBothSets], "BCD", scenario);
+        fail(promise, &[LeftWhileSealed, OneSuccessorKeeps, ReceiptsOfBothSets], "BCD", scenario);
     }
     holds(scenario);
 }

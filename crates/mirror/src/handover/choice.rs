@@ -147,12 +147,13 @@ impl Case {
             optional_bytes: (reason == Some(Reason::Balance)).then(|| self.most_bytes(voters)),
         });
         let results_from = if stays { worst.seq.saturating_add(1) } else { 0 };
+        let target = Some(seats.iter().map(|seat| seat.0).collect());
         Proposal {
             plan: Plan { chain: self.chain.clone(), voters: sources, seats },
             sealed,
             takers,
             preparation,
-            terms: Terms { results_from, institute: self.institute.clone() },
+            terms: Terms { results_from, institute: self.institute.clone(), target },
         }
     }
 

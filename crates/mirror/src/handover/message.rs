@@ -54,7 +54,7 @@ pub struct Preparation {
     pub optional_bytes: Option<u64>,
 }
 
-/// What a mirror that proposes adds to a fill.
+/// What a mirror that proposes adds to its requests.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Terms {
     /// The small results of earlier entries may stay where they are, since no mirror leaves.
@@ -63,6 +63,9 @@ pub struct Terms {
     /// Who is charged for the worker, which is not there to log in.
     #[n(1)]
     pub institute: Option<String>,
+    /// The members that it will offer, unless another set has been signed for.
+    #[n(2)]
+    pub target: Option<Vec<Address>>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -65,8 +65,8 @@ impl<D: Disk> Mirror<D> {
             (Progress::Failed, _) => Some(Reply::Refused.into()),
             (Progress::Done, Ask::Request(request, _)) => {
                 // The log has been cut since it was filled.
-                let reply =
-                    Some(self.accept(worker, from, request, now)?).filter(|it| *it != Reply::Busy);
+                let reply = Some(self.accept(worker, (from, None), request, now)?)
+                    .filter(|it| *it != Reply::Busy);
                 Some(reply.unwrap_or(Reply::Refused).into())
             }
             (Progress::Done, _) => Some(Tell::Ready),

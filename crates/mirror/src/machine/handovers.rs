@@ -3,7 +3,7 @@
 use super::Mirror;
 use crate::{
     Error,
-    handover::{ABSENT_AFTER, Ask, Body, Case, Load, Message, Status, Tell},
+    handover::{ABSENT_AFTER, Ask, Body, Case, Load, Message, Status, Tell, Terms},
     left::Left,
     store::{Change, Record},
     survey,
@@ -95,6 +95,19 @@ impl<D: Disk> Mirror<D> {
         }
     }
 
+    /// Passes the seal on to the newcomers, which take left items only once they know of it.
+    pub(super) fn warn_newcomers(&mut self, worker: Address) {
+        let Some(acceptor) = self.store.acceptor(&worker).cloned() else { return };
+        let (chain, Some(ballot)) = (acceptor.chain(), acceptor.tenure().sealed) else { return };
+        for target in acceptor.proposed().unwrap_or_default() {
+            let terms = Terms { target: Some(target.clone()), ..Terms::default() };
+            let ask = Ask::Request(Request::Seal(chain.clone(), ballot), terms);
+            for &to in target.iter().filter(|&&it| !chain.newest().names(it)) {
+                self.post(to, Message::ask(worker, 0, ask.clone()));
+            }
+        }
+    }
+
     pub(super) fn post(&mut self, to: Address, message: Message) {
         let datagram = survey::Message::Handover(message.into()).to(to, &self.identity);
         self.commands.push_back(LinkCommand::Send(datagram));
@@ -139,7 +152,9 @@ impl<D: Disk> Mirror<D> {
             Ask::Prepare(..) | Ask::Request(Request::Fill(..), _) => {
                 return self.fill_for_peer((from, worker, nonce), ask, now);
             }
-            Ask::Request(request, _) => self.accept(worker, from, request, now)?.into(),
+            Ask::Request(request, terms) => {
+                self.accept(worker, (from, terms.target.as_deref()), request, now)?.into()
+            }
         }))
     }
 

@@ -32,7 +32,8 @@ impl<D: Disk> Mirror<D> {
         let successors = self.store.worker(&worker).and_then(|log| log.successors.clone());
         let policy = self.held_policy(worker)?.filter(|_| successors.is_none());
         let set = policy.as_ref().and_then(|(policy, _)| policy.set);
-        let (answer, version, members) = match policy {
+        let proposed = policy.as_ref().and_then(|(policy, _)| self.proposed_in(worker, policy));
+        let (mut answer, version, members) = match policy {
             // It cannot say who may leave what, and the other members may.
             Some((policy, _)) if policy.rules.are_unknown => return self.reject(),
             Some((policy, _)) => {
@@ -40,7 +41,14 @@ impl<D: Disk> Mirror<D> {
             }
             None => (Answer::Elsewhere, Default::default(), Vec::from_iter(successors)),
         };
-        let word = Word { worker, item: id, answer, version, members, set }.sign(&self.identity);
+        let kept_for = proposed.filter(|_| answer == Answer::Kept);
+        if kept_for.is_some() {
+            // A client of an earlier release would overlook the condition.
+            answer = Answer::Elsewhere;
+            self.warn_newcomers(worker);
+        }
+        let word = Word { worker, item: id, answer, version, members, set, kept_for };
+        let word = word.sign(&self.identity);
         let head = Envelope::Left(word.into()).encode();
         self.reply(Left::log_of(worker), Datagram::new(delivery.from, head));
         self.store.spill()
@@ -102,10 +110,16 @@ impl<D: Disk> Mirror<D> {
         policy.names(self.identity.address()) && !self.is_sealed_in(worker, policy)
     }
 
+    /// The sets that must get a new item from its user, if that is the way to leave one now.
+    fn proposed_in(&self, worker: Address, policy: &Policy) -> Option<Vec<Vec<Address>>> {
+        let acceptor = self.store.acceptor(&worker)?;
+        acceptor.proposed().filter(|_| Some(acceptor.tenure().set) == policy.set).map(Vec::from)
+    }
+
     fn take(&mut self, item: Item, policy: &Policy, now: Now) -> Result<Answer, Error> {
         let worker = item.cover.worker;
         let own = self.rules_for(worker, &policy.rules, item.user.address())?;
-        if !self.takes_items(worker, policy) {
+        if !self.takes_items(worker, policy) && self.proposed_in(worker, policy).is_none() {
             return Ok(Answer::Elsewhere);
         } else if own.readers.clearance(item.user.address()).is_none() {
             return Ok(Answer::NotListed);

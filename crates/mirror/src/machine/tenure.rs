@@ -44,7 +44,7 @@ impl<D: Disk> Mirror<D> {
             Progress::Busy => Reply::Busy,
             Progress::Outbid(lower, higher) => Reply::Outbid(lower, higher),
             Progress::Failed => Reply::Refused,
-            Progress::Done => self.accept(worker, worker, request, now)?,
+            Progress::Done => self.accept(worker, (worker, None), request, now)?,
         };
         Ok(Answer::Handover(reply.into()))
     }
@@ -85,7 +85,7 @@ impl<D: Disk> Mirror<D> {
     pub(super) fn accept(
         &mut self,
         worker: Address,
-        sender: Address,
+        (sender, target): (Address, Option<&[Address]>),
         request: &Request,
         now: Now,
     ) -> Result<Reply, Error> {
@@ -94,7 +94,7 @@ impl<D: Disk> Mirror<D> {
         let is_in_pool = &|seat: &Seat| {
             self.pool.lists(seat.0) || !self.pool.is_labs_own && self.store.index.was_listed(seat.0)
         };
-        let asked = Asked { mirror: &self.identity, sender, holding, is_in_pool };
+        let asked = Asked { mirror: &self.identity, sender, target, holding, is_in_pool };
         let reply = acceptor.handle(request, &asked);
         if acceptor != *before {
             if before.tenure().sealed.is_none() {

@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
 
 /// A lab has up to 7 mirrors, and a set on its way back to the relay a few more.
-const MAX_SEATS: usize = 16;
+pub const MAX_SEATS: usize = 16;
 const MAX_NODE_NAME_BYTES: usize = 512;
 /// Mirrors shrink no set below this.
 const FULL_SIZE: usize = 3;

@@ -50,8 +50,10 @@ pub enum Flaw {
     LevelMemberTakesNothing,
     /// A fill brings a result back to a member that has its deletion.
     UnionBeatsDeletion,
-    /// A sealed member still takes left items.
+    /// A sealed member's receipt for an item counts like any other.
     LeftWhileSealed,
+    /// It counts once a single member of the next set has the item.
+    OneSuccessorKeeps,
     /// A user adds up receipts from members of both sets.
     ReceiptsOfBothSets,
     /// A member answers another's check of the policy without naming the set that it has signed for.
@@ -97,6 +99,8 @@ pub struct World {
     worker: Worker,
     /// The user's receipts.
     leaving: Count,
+    /// A sealed member gave one of them.
+    is_left_late: bool,
     proposer: Proposer,
     read: Option<Read>,
     has_started_cancelled: bool,
@@ -196,7 +200,7 @@ impl World {
                     worker.written == worker.committed && worker.written < rules.entries.len(),
                 )?;
                 (worker.written, worker.appends.heard) = (worker.written + 1, Set::default());
-                worker.should_know_of_left = self.leaving.is_majority();
+                self.worker.should_know_of_left = self.is_left(rules);
             }
             Step::Append(id) => self.append(id, true, rules)?,
             Step::AppendBare(id) => {
@@ -216,13 +220,19 @@ impl World {
                 self.worker.appends = Count { in_next: true, ..Count::default() };
             }
             Step::Leave(id) => {
-                let mirror = self.member(id, self.leaving.in_next, rules)?;
-                require(!mirror.is_sealed || rules.has(Flaw::LeftWhileSealed))?;
+                let in_next = self.leaving.in_next;
+                let mirror = match in_next || rules.members(false).has(id) {
+                    true => self.member(id, in_next, rules)?,
+                    false => Some(&mut self.mirrors[id.0])
+                        .filter(|it| self.is_left_late && !it.knows_next)?,
+                };
                 mirror.held.left = true;
+                self.is_left_late |= mirror.is_sealed && !rules.has(Flaw::LeftWhileSealed);
                 self.leaving.heard.set(id, true);
             }
             Step::UserMoves => {
-                require(self.is_handed_over && !self.leaving.is_majority())?;
+                require(self.is_handed_over && !self.is_left(rules))?;
+                self.is_left_late &= rules.has(Flaw::ReceiptsOfBothSets);
                 let kept = rules.has(Flaw::ReceiptsOfBothSets).then_some(self.leaving.heard);
                 self.leaving = Count { in_next: true, heard: kept.unwrap_or_default() };
             }
@@ -269,6 +279,16 @@ impl World {
             }
         }
         Some(())
+    }
+
+    /// Whether the user has been told that the item is left.
+    fn is_left(&self, rules: &Scenario) -> bool {
+        let among = |of_next| self.leaving.heard.and(rules.members(of_next)).count();
+        let enough = if rules.has(Flaw::OneSuccessorKeeps) { 1 } else { MAJORITY };
+        match self.is_left_late {
+            true => among(false) >= MAJORITY && among(true) >= enough,
+            false => self.leaving.is_majority(),
+        }
     }
 
     fn learn(&mut self, id: Id, rules: &Scenario) -> Option<()> {
@@ -413,16 +433,19 @@ impl Model for Scenario {
                 !world.mirrors.iter().any(|it| keeps(it.held))
             }),
             Property::always(LEFT_IS_FOUND, |rules, world: &World| {
-                !world.leaving.is_majority() || world.is_in_every_majority(rules, |held| held.left)
+                !world.is_left(rules) || world.is_in_every_majority(rules, |held| held.left)
             }),
             Property::always(CANCEL_HOLDS, |_, world: &World| !world.has_started_cancelled),
             Property::always(POLICY_HOLDS, |rules, world: &World| {
                 world.read.is_none_or(|it| !it.is_served(rules))
             }),
+            Property::sometimes("a sealed set takes an item", |rules: &Self, world: &World| {
+                !rules.leaves || world.is_left_late && world.is_left(rules)
+            }),
             Property::sometimes("all of it happens", |rules: &Self, world: &World| {
                 let Worker { committed, appends, .. } = world.worker;
                 (committed == rules.entries.len() && appends.in_next && appends.is_majority())
-                    && world.leaving.is_majority() == rules.leaves
+                    && world.is_left(rules) == rules.leaves
                     && world.read.is_some_and(|it| it.check.heard.count() > 0) == rules.reads
             }),
         ]

@@ -48,6 +48,8 @@ struct Sent {
     jobs: Vec<JobId>,
     /// Each with the set in which it was given, and the version of that mirror's policy.
     answers: BTreeMap<Address, (Option<SetId>, Answer, Version)>,
+    /// For each that has kept it amid a handover, the further sets whose majorities must have it.
+    conditions: BTreeMap<Address, Vec<Vec<Address>>>,
     /// In this try.
     asked: BTreeSet<Address>,
     tries: u32,
@@ -73,6 +75,7 @@ impl Members {
         }
         self.keys.insert(mirror, signed.mirror.clone());
         self.add(word.members.concat());
+        self.add(word.kept_for.iter().flatten().flatten().copied());
         if (word.set, word.version) > (self.set, self.version) {
             (self.set, self.version, self.sets) = (word.set, word.version, word.members.clone());
         }
@@ -80,10 +83,7 @@ impl Members {
     }
 
     fn have_majority(&self, counts: impl Fn(&Address) -> bool) -> bool {
-        let has_majority = |set: &Vec<Address>| {
-            set.iter().filter(|it| counts(it)).count() >= quorum::size(set.len())
-        };
-        !self.sets.is_empty() && self.sets.iter().all(has_majority)
+        !self.sets.is_empty() && self.sets.iter().all(|set| has_majority(set, &counts))
     }
 }
 
@@ -98,8 +98,19 @@ impl Items {
 
     pub fn add(&mut self, item: &Item, step: Step, jobs: Vec<JobId>) {
         let (id, data) = (item.id(), codec::encode(item).into());
-        let (answers, asked, tries, retry_at, is_held) = Default::default();
-        self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at, is_held });
+        let (answers, conditions, asked, tries, retry_at, is_held) = Default::default();
+        self.0.push(Sent {
+            id,
+            data,
+            step,
+            jobs,
+            answers,
+            conditions,
+            asked,
+            tries,
+            retry_at,
+            is_held,
+        });
     }
 
     /// Stops sending the items that hold this job's request. Returns all their jobs.
@@ -110,10 +121,14 @@ impl Items {
 
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
         if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
-            let new = (word.set, word.answer, word.version);
+            let answer = if word.kept_for.is_some() { Answer::Kept } else { word.answer };
+            let new = (word.set, answer, word.version);
             let rank = |&(set, answer, _): &_| (set, answer == Answer::Kept);
             let known = sent.answers.entry(mirror.address()).or_insert(new);
-            *known = std::cmp::max_by_key(*known, new, rank);
+            if rank(&new) >= rank(known) {
+                *known = new;
+                sent.conditions.insert(mirror.address(), word.kept_for.clone().unwrap_or_default());
+            }
         }
     }
 
@@ -174,7 +189,11 @@ impl Items {
 impl Sent {
     /// A handover passes on only what a majority of one set has kept.
     fn is_kept_by(&self, mirror: &Address, members: &Members) -> bool {
-        self.answers.get(mirror).is_some_and(|it| (it.0, it.1) == (members.set, Answer::Kept))
+        let has_it = |mirror: &Address| {
+            self.answers.get(mirror).is_some_and(|it| (it.0, it.1) == (members.set, Answer::Kept))
+        };
+        let mut further = self.conditions.get(mirror).into_iter().flatten();
+        has_it(mirror) && further.all(|set| has_majority(set, has_it))
     }
 
     fn result(&self, members: &Members) -> Option<Result<(), NotLeft>> {
@@ -197,4 +216,8 @@ impl Sent {
         let may_succeed = members.have_majority(|mirror| refusal(mirror).is_none());
         (!may_succeed || self.tries >= TRIES).then_some(Err(why))
     }
+}
+
+fn has_majority(set: &[Address], counts: impl Fn(&Address) -> bool) -> bool {
+    set.iter().filter(|it| counts(it)).count() >= quorum::size(set.len())
 }

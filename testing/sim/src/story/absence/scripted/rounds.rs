@@ -153,15 +153,41 @@ fn a_ballot_fails_if_a_member_reboots_between_its_promise_and_its_signature() ->
 }
 
 #[test]
-fn a_sealed_set_takes_no_left_job_and_the_next_one_does() -> Told {
-    let (mut it, [a, b, _]) = Absence::settled(0, 5)?;
+fn a_job_can_be_left_if_any_member_dies_at_any_step_of_a_handover() -> Told {
+    for stage in [Stage::Promise, Stage::Receipt, Stage::Consent] {
+        for victim in 0..3 {
+            let (mut it, members) = Absence::settled(0, 4)?;
+            it.world().switch_off(WORKER);
+            it.drain(members[0]);
+            it.stall(move |it| it.stage == stage)?;
+            it.world().switch_off(Who::Node(members[victim]));
+            let (sealed, draft) = (it.set(), it.reagent_to_leave());
+            let job = it.world().submit(OWNER, vec![draft])[0];
+            let is_left = |it: &Absence| it.entry(job).is_some_and(|entry| entry.left);
+            it.wait(|it| (!is_left(it)).then(|| "the job is never left".into()))?;
+            assert_eq!(it.set(), sealed);
+            it.estate.left.push(job);
+            it.world().switch_off(Who::Client(OWNER));
+            it.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sealed_set_takes_no_left_job_without_most_of_the_next_one() -> Told {
+    let (mut it, members @ [a, b, c]) = Absence::settled(0, 5)?;
     it.world().switch_off(WORKER);
     it.leave_undecided(&[a, b])?;
+    // Of the next set, one is off and another never hears of the seal.
+    it.world().switch_off(Who::Node(c));
+    it.world().mail.hold(move |it| it.stage == Stage::Consent || !members.contains(&it.to));
     let draft = it.reagent_to_leave();
     let job = it.world().submit(OWNER, vec![draft])[0];
     let is_left = |it: &Absence| it.entry(job).is_some_and(|entry| entry.left);
     it.run_for(10 * SECOND)?;
     require(!is_left(&it), Promise::Custody, "a job was left after the next set was filled")?;
+    it.world().switch_on(Who::Node(c));
     it.mend_nodes();
     it.wait(|it| (!is_left(it)).then(|| "the job is never left".into()))?;
     it.estate.left.push(job);
