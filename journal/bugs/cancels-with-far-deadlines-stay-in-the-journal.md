@@ -12,3 +12,4 @@ the script needs the wire client, since `sealrun` limits `--ttl` to 7 days.
 **The cause.** By journal/bugs/a-user-grows-the-journal-for-good.md, compaction keeps a dropped cancel's ID and deadline, so that its request can never run.
 
 **A lead for the fix.** A quota of such IDs for each user, with "not now" beyond it.
+It was not built. A request whose cancel was put off can still run once its deadline is near, unless its user cancels again.
