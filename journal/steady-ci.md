@@ -12,6 +12,9 @@ used ddc48bfc's program, at loads of 40 to 115 on 32 cores.
 `an-absent-workers-data-moves-back-and-forth` once found a worker's mirror at another cluster's URL. It runs five clusters at once, and the rig
 could give out a port twice: 29 of 2,000 draws of 20 ports had a repeat. It no longer can. The failure did not recur in 24 runs before that fix.
 
+`a-pending-reagent-passes-the-check-for-other-workers` took the outbox's files `0*` for segments. A writer's manifest is named by its random ID,
+which may begin with 0 too: it did in 9 of 272 set-ups. It now asks for seven zeros, as do six scripts that asked for four.
+
 Four have not been traced: the outside load's wait at a home's lock in seed 203513, the one failure of
 `rot_in_every_copy_is_repaired_from_the_others`, F2's "replays caused a journal write", and the set-ups that two scripts retry.
 

@@ -17,10 +17,10 @@ def pending_and_run_elsewhere(is_marked):
         rsync(rig.dir / "alice", rig.dir / "laptop"), rig.kill("relay0")
         job = rig.job("submit", "w", *FC1, "1s")["job"]
         rig.start_relay(0), rig.cli("run", "spare", *FC1, "90s", user="laptop")
-        own = set(rig.dir.glob("alice/outbox/0*"))
+        own = set(rig.dir.glob("alice/outbox/0000000*"))
         rsync(rig.dir / "laptop", rig.dir / "alice"), rig.cli("jobs")
         writers = {it.name.partition("@")[0] for it in own}
-        yield rig, {it.name.partition("@")[0] for it in rig.dir.glob("alice/outbox/0*")} - writers
+        yield rig, {it.name.partition("@")[0] for it in rig.dir.glob("alice/outbox/0000000*")} - writers
         rig.cli("run", "w", *FC1, "30s", ok=False), rig.cli("wait", job, "--wait", "30s", ok=False)
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")
 

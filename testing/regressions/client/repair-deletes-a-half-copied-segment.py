@@ -13,7 +13,7 @@ def half_copied(*options):
         sheet = rig.sheet(["worker,task,tag", "w,spend,a"])
         job = json.loads(rig.cli("batch", sheet).stdout)["job"]
         rsync(rig.dir / "alice", rig.dir / "laptop", *options)
-        half = max(rig.dir.glob("laptop/outbox/0000*"), key=lambda file: file.stat().st_size)
+        half = max(rig.dir.glob("laptop/outbox/0000000*"), key=lambda file: file.stat().st_size)
         CONTROL or os.truncate(half, 100)
         os.utime(half, (time.time() + 2,) * 2)
         yield rig, half

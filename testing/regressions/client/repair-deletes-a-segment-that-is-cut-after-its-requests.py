@@ -17,7 +17,7 @@ def case_the_desktop_keeps_its_outcomes():
         # Only a writer's last two segments have copies.
         shutil.rmtree(rig.dir / "alice/outbox/copies")
         rsync(rig.dir / "alice", rig.dir / "laptop")
-        half = max(rig.dir.glob("laptop/outbox/0000*"), key=lambda file: file.stat().st_size)
+        half = max(rig.dir.glob("laptop/outbox/0000000*"), key=lambda file: file.stat().st_size)
         CONTROL or os.truncate(half, half.stat().st_size - 500)
         rig.cli("repair", user="laptop", ok=False)
         rsync(rig.dir / "laptop", rig.dir / "alice", "--ignore-existing")
