@@ -1,6 +1,6 @@
 # Adding a node while one of three is down stops every fleet's revocations, and all jobs on its workers that restart
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/absence/adding-a-node-while-one-is-down-stops-every-fleet.py` shows it.
+Found by a model that tested the real programs. `testing/regressions/absence/adding-a-node-while-one-is-down-stops-every-fleet.py` shows it.
 
 **What a host does.** One node is down, and everything still works. The host adds a fourth to get the spare capacity back: "start it on an
 empty folder with a `--peer`". The guide asks for the all-clear only before a disk is taken away, and forbids forgetting a node that may return.
@@ -18,4 +18,16 @@ a node that has lost a disk and may have forgotten a value. This one never had a
 
 **The same mistake elsewhere.** `a-dark-zone-stops-a-fleets-starts-and-revocations` has the same symptoms, but needs half of the nodes down.
 
-**Lead.** Leave a node with a new URL out of the count until it has its vote, or give it the vote once it has read a majority of the earlier nodes.
+**Fix.** A new node that makes their number even votes once it has read most of the others, if those have votes and saw it join. Only
+such a node raises the quorum, and those that it has read meet every quorum of the old list and of the new one.
+
+The first lead gave that rule to every new node. `testing/model/tests/growth.rs` refutes it: after two additions, a write by the absent
+node's list can miss a quorum of the new one. Leaving the node out of the count would have changed every party.
+
+The model also refuted the old rule. A node that has yet to be read can count a write by its stale list, on nodes that have been read already.
+So with over three nodes, a new disk that has read them all now does so again, which costs a round trip.
+
+**What is left.** The nodes remember a join only while they run, and those of ddc48bfc do not report it. The new node then waits for all, as
+before. So do two that are added at once.
+
+**Test.** The script, that model, and the mirror's `one_new_node_votes_while_another_is_down_but_not_a_second_or_a_new_disk`.

@@ -68,7 +68,13 @@ fn drive_a_mirror(steps: Vec<Step>) {
                     Put::Bulletin(bulletin) => Value::Bulletin(bulletin),
                     Put::Succession(succession) => Value::Succession(time_ms, succession),
                 };
-                let page = Exchange::Page { nonce, cursor: Cursor::default(), is_last, has_vote };
+                let page = Exchange::Page {
+                    nonce,
+                    cursor: Cursor::default(),
+                    is_last,
+                    has_vote,
+                    saw_it_join: None,
+                };
                 let data = page_of(values.into_iter().map(value).collect());
                 deliver(Envelope::Registers(page).encode().into(), damaged(data, &damage))
             }
@@ -87,6 +93,7 @@ fn drive_a_mirror(steps: Vec<Step>) {
                     cursor: Cursor::default(),
                     is_last: true,
                     has_vote: true,
+                    saw_it_join: None,
                 };
                 let data = page_of(vec![Value::Claims(batch)]);
                 deliver(Envelope::Registers(page).encode().into(), damaged(data, &damage))

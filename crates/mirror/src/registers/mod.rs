@@ -238,7 +238,11 @@ impl Keeper {
     ) -> Result<Vec<LinkCommand>, Error> {
         let newest = self.changes.newest.and_then(|slot| store.worker(&slot));
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
-        if !self.has_merged() && is_synced && self.peers.are_all_read() && !self.peers.is_alone() {
+        let has_read_enough = match self.standing.has_merged {
+            true => self.peers.are_all_read(),
+            false => self.peers.fill_a_new_disk(now.tick),
+        };
+        if !self.has_merged() && is_synced && has_read_enough && !self.peers.is_alone() {
             (self.standing.has_merged, self.standing.restore) = (true, self.restore);
             // Its peers did not count what they have read of it so far.
             self.changes.run = self.changes.run.wrapping_add(1);
@@ -358,8 +362,9 @@ impl Keeper {
             (cursor, count) = (after, count + 1);
         }
         let (is_last, has_vote) = (self.next_value(cursor).is_none(), self.has_vote());
-        let head =
-            Envelope::Registers(Exchange::Page { nonce, cursor, is_last, has_vote }).encode();
+        let saw_it_join = self.peers.saw_join(mirror).then_some(true);
+        let head = Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join };
+        let head = Envelope::Registers(head).encode();
         let to = vec![(Route::control(mirror), head)];
         Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
     }

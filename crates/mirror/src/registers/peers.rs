@@ -34,6 +34,13 @@ pub struct Peers {
 struct Peer {
     /// `None` for a node that has never been heard from. It may hold anything.
     mirror: Option<Address>,
+    node: String,
+    /// Its node was added to the list during this run, and has had no other mirror since.
+    is_added: bool,
+    /// It has said that of this mirror, with a vote, in its last page.
+    admits: bool,
+    /// The read that began once every peer had been read.
+    second_read: Option<u64>,
     cursor: Cursor,
     /// The open poll's nonce, and the newest read when it was first sent.
     poll: Option<(u64, u64)>,
@@ -68,8 +75,13 @@ impl Peers {
         let others = list.iter().filter(|info| is_listed && address(info) != Some(self.own));
         let peer = |info: &MirrorInfo| {
             let mirror = address(info);
-            let known = self.iter().find(|peer| peer.mirror == mirror).cloned();
-            Peer { mirror, ..known.unwrap_or_default() }
+            let known = self.iter().find(|peer| mirror.is_some() && peer.mirror == mirror).cloned();
+            let is_new_node = match self.iter().find(|peer| peer.node == info.node) {
+                Some(before) => before.is_added && before.mirror.is_none(),
+                None => self.iter().next().is_some(),
+            };
+            let new = Peer { mirror, is_added: is_new_node, ..Peer::default() };
+            Peer { node: info.node.clone(), ..known.unwrap_or(new) }
         };
         self.peers = Some(others.map(peer).collect());
         // The relay sends each change, but any message may be lost.
@@ -93,7 +105,9 @@ impl Peers {
 
     /// Call it once the page's values are stored.
     pub fn handle_page(&mut self, page: &Exchange, now: Duration) {
-        let &Exchange::Page { nonce, cursor, is_last, has_vote } = page else { return };
+        let &Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join } = page else {
+            return;
+        };
         for peer in self.peers.iter_mut().flatten() {
             let Some((_, read)) = peer.poll.take_if(|(open, _)| *open == nonce) else { continue };
             (peer.cursor, peer.has_vote) = (cursor, has_vote);
@@ -101,7 +115,7 @@ impl Peers {
                 peer.polls = 0;
             }
             if is_last {
-                peer.read_for = read;
+                (peer.read_for, peer.admits) = (read, has_vote && saw_it_join == Some(true));
             }
             if !is_last || read < self.newest_read {
                 peer.due_at = now;
@@ -149,6 +163,32 @@ impl Peers {
     /// A majority would not do: the lost disk may have been one of only two that held a value.
     pub fn are_all_read(&self) -> bool {
         self.peers.is_some() && self.iter().all(|peer| peer.read_for >= FIRST_READ)
+    }
+
+    /// Whether a new disk may vote. A node that had yet to hear of this one may have counted a write by
+    /// its old list, so once all have been read they are read again.
+    pub fn fill_a_new_disk(&mut self, now: Duration) -> bool {
+        if self.iter().count() < 3 {
+            // By a list of one or two nodes, it has that write itself.
+            return self.are_all_read();
+        } else if self.are_all_read() && self.iter().any(|peer| peer.second_read.is_none()) {
+            let read = Some(self.begin_read(now));
+            self.peers.iter_mut().flatten().for_each(|peer| peer.second_read = read);
+        }
+        let is_read_again = |it: &Peer| it.second_read.is_some_and(|read| it.read_for >= read);
+        self.are_all_read() && self.iter().all(is_read_again) || self.admit_a_new_node()
+    }
+
+    /// Whether this mirror is a new node's, and has read enough. A node that makes their number even
+    /// raises the quorum, so it must not wait for one that is down. Any other can, and must: after two
+    /// additions, a quorum need not meet one that the absent node's list would give.
+    fn admit_a_new_node(&self) -> bool {
+        let others = self.iter().count();
+        others % 2 == 1 && self.iter().filter(|peer| peer.admits).count() >= quorum::size(others)
+    }
+
+    pub fn saw_join(&self, mirror: Address) -> bool {
+        self.iter().any(|peer| peer.mirror == Some(mirror) && peer.is_added)
     }
 
     /// This mirror counts as one.

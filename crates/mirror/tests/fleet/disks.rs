@@ -71,6 +71,26 @@ fn a_new_or_restored_disk_has_no_vote_until_it_has_read_every_other() {
 }
 
 #[test]
+fn one_new_node_votes_while_another_is_down_but_not_a_second_or_a_new_disk() {
+    let (mut net, [mut ada, ..]) = lab(1);
+    net.switch_off();
+    net.up[2] = false;
+    net.edit(&mut ada, |edit| edit.revoke("eve"));
+    net.up = [false, false, true];
+    net.add_node();
+    assert_eq!(net.try_ask(3, &ada, None), None);
+    net.up[1] = true;
+    net.connect();
+    assert_eq!(net.try_ask(3, &ada, None), Some(net.ask(1, &ada, None)));
+
+    net.add_node();
+    assert_eq!(net.try_ask(4, &ada, None), None);
+    net.mirrors.pop();
+    net.replace_disk(3);
+    assert_eq!(net.try_ask(3, &ada, None), None);
+}
+
+#[test]
 fn a_new_disk_keeps_a_confirmed_bulletin_beside_one_that_was_given_up() {
     for seed in 0..6 {
         let (mut net, [mut ada, mut worker, _]) = lab(seed);

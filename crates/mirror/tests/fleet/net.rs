@@ -93,9 +93,14 @@ impl Net {
         self.connect();
     }
 
+    pub fn add_node(&mut self) {
+        self.mirrors.push(open(FakeDisk::new(), &mut self.rng));
+        self.connect();
+    }
+
     /// Tells each mirror that is up of the others, and lets them read each other.
     pub fn connect(&mut self) {
-        let up = Vec::from_iter((0..3).filter(|&mirror| self.up[mirror]));
+        let up = Vec::from_iter((0..self.mirrors.len()).filter(|&mirror| is_up(self.up, mirror)));
         for event in [self.list(), LinkEvent::Up, LinkEvent::Up] {
             up.iter().for_each(|&mirror| drop(self.feed(mirror, event.clone())));
         }
@@ -129,6 +134,7 @@ impl Net {
             cursor: Default::default(),
             is_last: true,
             has_vote: true,
+            saw_it_join: None,
         };
         let (head, none) = (Envelope::Registers(page).encode(), Vec::<u64>::new());
         let data = codec::encode(&(values, none)).into();
@@ -223,7 +229,7 @@ impl Net {
             let (who, to, head, data) =
                 flying.swap_remove(self.rng.below(flying.len() as u64) as usize);
             let is_meant = |it: &(_, Mirror<_>)| Route::control(it.1.identity().address()) == to;
-            let mirror = self.mirrors.iter().position(is_meant).filter(|&mirror| self.up[mirror]);
+            let mirror = self.mirrors.iter().position(is_meant).filter(|&it| is_up(self.up, it));
             let Some(mirror) = mirror.filter(|_| self.rng.below(100) >= self.loss_percent) else {
                 continue;
             };
@@ -394,7 +400,7 @@ impl Net {
                 let (to, head) = to.remove(0);
                 let delivery = Delivery { from: routes[at], head, data };
                 match routes.iter().position(|&route| route == to) {
-                    Some(peer) if self.up[at] && self.up[peer] => {
+                    Some(peer) if is_up(self.up, at) && is_up(self.up, peer) => {
                         events.push_back((peer, LinkEvent::Delivery(delivery)));
                     }
                     Some(_) => {}
@@ -442,6 +448,11 @@ pub fn terms() -> Terms {
 
 pub fn claim(ticket: &Ticket, user: &User) -> Succession {
     Succession::new(&Identity::from_seed(ticket.seed), &user.identity)
+}
+
+/// Nodes that were added stay up.
+fn is_up(first: [bool; 3], mirror: usize) -> bool {
+    first.get(mirror) != Some(&false)
 }
 
 fn open(disk: FakeDisk, rng: &mut Rng) -> (FakeDisk, Mirror<FakeDisk>) {

@@ -78,6 +78,9 @@ pub enum Exchange {
         is_last: bool,
         #[n(3)]
         has_vote: bool,
+        /// The sender has seen the asker's node join the cluster, with the disk that it has now.
+        #[n(4)]
+        saw_it_join: Option<bool>,
     },
 }
 
