@@ -15,6 +15,9 @@ could give out a port twice: 29 of 2,000 draws of 20 ports had a repeat. It no l
 `a-pending-reagent-passes-the-check-for-other-workers` took the outbox's files `0*` for segments. A writer's manifest is named by its random ID,
 which may begin with 0 too: it did in 9 of 272 set-ups. It now asks for seven zeros, as do six scripts that asked for four.
 
+`one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot` once counted no start of its first job. `submit` returns before the start,
+and nothing kept the power cut from coming first. It now waits for that start.
+
 Four have not been traced: the outside load's wait at a home's lock in seed 203513, the one failure of
 `rot_in_every_copy_is_repaired_from_the_others`, F2's "replays caused a journal write", and the set-ups that two scripts retry.
 

@@ -20,6 +20,7 @@ def case_the_queue_outlasts_one_of_two_mirrors():
         rows = lambda: [row.split()[0] for row in mirrors().stdout.splitlines()[1:]]
         until(lambda: sorted(rows()) == sorted(own), "the move", 60)
         rig.cli("submit", "w", "reagent", "tag=long", "seconds=5", "--key", "long")
+        until(lambda: rig.starts()["long"], "the long job to start")
         rig.cli("worker", "pause", "--task", "spend", "--dir", rig.folders["w"])
         for key in "queued", "unwanted":
             rig.cli("submit", "w", "reagent", f"tag={key}", "--key", key)
