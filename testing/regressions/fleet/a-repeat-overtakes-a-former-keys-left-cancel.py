@@ -35,8 +35,13 @@ def case_the_sheet_waits_for_the_worker():
         if CONTROL:
             status = lambda: rig.cli("worker", "status", "--dir", "seq", "--json", ok=False).stdout
             until(lambda: json.loads(status() or "{}").get("jobs", 0) > 20, "Bob's jobs", 120)
-        repeat = lambda: rig.cli("batch", sheet, "--wait", "20s", user="laptop", ok=False)
-        until(lambda: "no job was sent" not in repeat().stderr, "the repeat", 120)
+
+        def is_repeat_answered():
+            # A command may end while the worker still says "not now", and then nothing sends its rows.
+            lines = rig.cli("batch", sheet, "--wait", "20s", user="laptop", ok=False).stdout.splitlines()
+            return sum(json.loads(line)["state"] != "pending" for line in lines) == 2
+
+        until(is_repeat_answered, "the repeat", 120)
         until(lambda: rig.starts()["FC1"], "the row that is still wanted", 120)
         time.sleep(3)
         need(not rig.starts()["FC2"], "`cancel_left` was true, and a repeat of the sheet then started FC2")
