@@ -29,9 +29,9 @@ pub struct Change {
 }
 
 impl Change {
-    /// Whether `allow` continues a local grant, which no revocation has ended.
-    pub fn passes_on_local_grant(&self) -> bool {
-        self.account.earlier.is_some()
+    /// Whether `allow` continues an owner's local grant, which no revocation has ended.
+    pub fn passes_on_ownership(&self) -> bool {
+        self.account.earlier.is_some() && self.account.is_disowned.is_none()
     }
 }
 
@@ -70,6 +70,13 @@ impl<'a> Index<'a> {
 }
 
 impl State {
+    /// Whether the name's identity owns the worker, and not just as its fleet's administrator.
+    pub fn is_owned_by(&self, name: &str) -> bool {
+        self.grant_named(name).zip(self.owner.as_ref()).is_some_and(|(grant, owner)| {
+            grant.address == owner.address && owner.is_by_office.is_none()
+        })
+    }
+
     /// In the order in which to plan for them. An entry must end before the one that replaces it
     /// takes its name, and the newest account must see a local limit before another ends it.
     pub fn people_in_turn<'a>(
@@ -353,8 +360,19 @@ impl Planner<'_> {
         // A local grant passes to the next identity, unless a revocation came between. An earlier
         // release left no count, so its ending may have been one.
         let earlier = earlier.filter(|_| is_replaced && revocations == Some(0));
-        let account =
-            Account { name, ended: true, earlier, limit, revocations, ..Account::default() };
+        let is_disowned = match present {
+            Some(_) => (name == self.reserved && !self.state.is_owned_by(&name)).then_some(true),
+            None => account.is_disowned,
+        };
+        let account = Account {
+            name,
+            ended: true,
+            earlier,
+            limit,
+            revocations,
+            is_disowned,
+            ..Account::default()
+        };
         let others = self.choices_to_end(person, &revoke);
         Some(match is_replaced {
             true => Change { replace: revoke, account, others, ..Change::default() },
@@ -436,12 +454,13 @@ impl Planner<'_> {
                 names.into_iter().find(is_unused)?
             }
         };
-        let (earlier, limit) =
-            last.map(|it| (it.earlier.clone(), it.limit.clone())).unwrap_or_default();
+        let (earlier, limit, is_disowned) = last
+            .map(|it| (it.earlier.clone(), it.limit.clone(), it.is_disowned))
+            .unwrap_or_default();
         // No roster gave a grant that comes before the account.
         let is_revoked = state.holder(&name).is_some() && state.is_revoked_after(&name, id);
         let is_local = Some(state.grant_named(&name).is_some() || is_revoked);
-        Some(Account { name, earlier, limit, is_local, ..Account::default() })
+        Some(Account { name, earlier, limit, is_local, is_disowned, ..Account::default() })
     }
 
     /// Whether another person has had the name, as one who handed their laptop down has.

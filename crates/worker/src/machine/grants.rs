@@ -34,10 +34,7 @@ impl<D: Disk> Worker<D> {
     /// Whether the owner has the name [`OWNER`]. One who returns after a revocation gets that name
     /// back, for their results and keys, but not the worker.
     pub(super) fn has_named_owner(&self) -> bool {
-        let named = self.state.grant_named(OWNER).zip(self.state.owner.as_ref());
-        named.is_some_and(|(grant, owner)| {
-            grant.address == owner.address && owner.is_by_office.is_none()
-        })
+        self.state.is_owned_by(OWNER)
     }
 
     pub(super) fn make_owner(&mut self, address: Address) -> Result {

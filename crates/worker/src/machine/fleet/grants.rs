@@ -205,7 +205,7 @@ impl<D: Disk> Worker<D> {
 
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {
         let stays_owner = change.account.name == OWNER
-            && (change.passes_on_local_grant() || self.has_named_owner());
+            && (change.passes_on_ownership() || self.has_named_owner());
         let Change { revoke, replace, allow, account, others } = change;
         let is_saved = self.state.fleet.account(fleet, id) == Some(&account);
         if is_saved && revoke.is_empty() && replace.is_empty() && allow.is_none() {
