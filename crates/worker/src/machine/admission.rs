@@ -279,7 +279,7 @@ impl<D: Disk> Worker<D> {
                 let keyed = grant.as_ref().zip(request.key.as_ref());
                 let key = keyed.map(|(grant, key)| KeyId::new(&grant.name, key));
                 let scope = keyed.map(|(grant, _)| self.scope_for(grant, request.task()));
-                let held = grant.as_ref().and_then(|grant| self.held_key(grant, &request));
+                let held = grant.as_ref().and_then(|grant| self.held_keys(grant, &request).pop());
                 let held = held.filter(|_| !cancel || key.is_some());
                 let readers = self.readers_for(&request).filter(|_| !cancel);
                 let (signed, request) = request.into_parts();

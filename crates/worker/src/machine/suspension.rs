@@ -52,16 +52,30 @@ impl<D: Disk> Worker<D> {
     /// For a former key's left cancel whose request the name's next key may repeat as a new job.
     pub(super) fn hold_key(&mut self, of: &Grant, request: &Request) -> Result {
         let has_heir = of.replaced.is_some() || self.state.grant_named(&of.name).is_some();
-        let (key, held) = (held_key(&of.name, request), &self.state.held_keys);
-        match has_heir && !held.contains(&key) && held.len() < self.config.max_keys {
-            true => self.record(Record::HeldKey(key, true)),
-            false => Ok(()),
+        for key in self.forms_of(of, request) {
+            let held = &self.state.held_keys;
+            if has_heir && !held.contains(&key) && held.len() < self.config.max_keys {
+                self.record(Record::HeldKey(key, true))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A request with a key has at most one.
+    pub(super) fn held_keys(&self, grant: &Grant, request: &Request) -> Vec<Hash> {
+        match &self.state.held_keys {
+            held if held.is_empty() => Vec::new(),
+            held => self.forms_of(grant, request).intersection(held).copied().collect(),
         }
     }
 
-    pub(super) fn held_key(&self, grant: &Grant, request: &Request) -> Option<Hash> {
-        let held = &self.state.held_keys;
-        (!held.is_empty()).then(|| held_key(&grant.name, request)).filter(|it| held.contains(it))
+    /// As its task completes it, and also as typed, since a default may change before the repeat.
+    fn forms_of(&self, grant: &Grant, request: &Request) -> BTreeSet<Hash> {
+        let task = request.task().and_then(|name| self.config.tasks.get(name));
+        let filled = task.and_then(|task| task.canonical(&request.params).ok());
+        let inputs = request.input_contents()[0];
+        let form = |params| held_key(&grant.name, request, request.content_with(params, inputs));
+        filled.iter().chain([&request.params]).map(form).collect()
     }
 
     /// It belongs in the entry that accepts the job.
@@ -195,9 +209,10 @@ impl<D: Disk> Worker<D> {
         if self.state.held.contains_key(&job)
             && self.state.voucher(&job).is_some_and(|it| it.id == by)
             && let Some(request) = self.open_keyless_request(job)?
-            && let Some(work) = self.held_key(&self.state.grants[&by], &request)
         {
-            self.record(Record::HeldKey(work, false))?;
+            for work in self.held_keys(&self.state.grants[&by], &request) {
+                self.record(Record::HeldKey(work, false))?;
+            }
         }
         Ok(())
     }

@@ -450,10 +450,10 @@ impl Grant {
     }
 }
 
-/// What a request shares with its user's repeats: its key in any spelling, or with none its work.
-pub fn held_key(name: &str, request: &Request) -> Hash {
+/// What a request shares with its user's repeats: its key in any spelling, or with none its `content`.
+pub fn held_key(name: &str, request: &Request, content: Hash) -> Hash {
     match &request.key {
         Some(key) => Hash::of(&codec::encode(&(name, Family::of(key)))),
-        None => Hash::of(&codec::encode(&(name, request.content()))),
+        None => Hash::of(&codec::encode(&(name, content))),
     }
 }
