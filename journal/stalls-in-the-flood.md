@@ -4,7 +4,17 @@
 In turn with it, 0.4.0 had 473, 244 and 453. **Three causes are mended, and the test still fails.** Nothing was bisected.
 
 The mend of a fourth is only [a patch](stalls-in-the-flood.patch). It is a timer with no test of its effect, and it did not reach the limit.
-The product, which has 1 to 3, was not measured in that form.
+The product has 1 to 3, and is no better for them. Three runs of each, in turn on one quiet guest:
+
+| | ddc48bfc, whose test misses blocked loops | fbffb388 |
+|---|---|---|
+| Longest stall, ms | 1,563, 1,183, 1,175 | 2,367, 1,687, 1,530 |
+| Slowest status, ms | 2,157, 1,815, 940 | 2,367, 1,687, 1,530 |
+| A job's end at p99, s | 70, 69, 74 | 81, 74, 80 |
+| A node's peak memory, MiB | 102, 108, 113 | 188, 189, 190 |
+| The clients' peak memory, MiB | 138, 137, 134 | 305, 304, 318 |
+
+Each of fbffb388's stalls equals its slowest status, and one came during the outage. That points to a worker's own loop. The growth of memory is not traced.
 
 A temporary build logged each call to a mirror at every hop, and each long turn of a worker's loop with its wait for a core. Figures "from inside" are
 that build's, and leave out the first 1.2 s. All runs are without link-time optimization, on guests with 32 vCPUs. "Withheld" is the vCPU-seconds that

@@ -22,3 +22,11 @@ Four have not been traced: the outside load's wait at a home's lock in seed 2035
 `rot_in_every_copy_is_repaired_from_the_others`, F2's "replays caused a journal write", and the set-ups that two scripts retry.
 
 Each script has a session of its own, and Linux can share cores out by session. `nice` alone then does nothing between scripts.
+
+`submissions_side_by_side_share_a_signature_but_no_error` assumed which of two concurrent twins is saved. It now demands that exactly one is.
+`parties-that-know-one-side-of-a-cut-stay-apart` once had a node that never became healthy. We guess that a proxy had taken its port, so the rig's
+ports now lie below those that Linux gives out. Two other failures were the product's: [a fork](bugs/a-fork-catches-the-reading-of-the-boot.md) and
+[a retried start](bugs/a-retried-start-hides-why-it-waits.md).
+
+F2 ran once at full size on 13c191dd's code, beside builds and two runs of CI. No replay caused a write, but it **failed** with "replays slowed jobs 1.63 times".
+It needs a run on a quiet machine.

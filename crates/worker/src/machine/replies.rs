@@ -68,7 +68,10 @@ impl<D: Disk> Worker<D> {
         if let Some(progress) = self.scheduler.progress(&job) {
             let preview = self.preview(job);
             self.sessions.send(session, WorkerMessage::Progress(job, progress, preview));
-            let obstacle = || self.gate().obstacle(job).and_then(|it| it.explain());
+            let last = || {
+                self.scheduler.get(&job).filter(|it| !it.has_begun)?.put_off_for.clone()?.explain()
+            };
+            let obstacle = || self.gate().obstacle(job).and_then(|it| it.explain()).or_else(last);
             if let Some(reason) = self.explain_hold(job).or_else(obstacle) {
                 self.sessions.send(session, WorkerMessage::Waiting(job, reason));
             }

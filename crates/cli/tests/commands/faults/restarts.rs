@@ -202,6 +202,10 @@ fn a_job_whose_program_is_busy_is_not_called_running() {
     eventually("it meets the fault", || lab.worker.stderr().contains("waits to start"));
     let job = lab.run("wait lab/K --wait 1s --json").exits(14).prints("Text file busy").json();
     assert!(job["state"] == "accepted" && job["started"] != true, "{job}");
+    eventually("it is tried twice more", || {
+        lab.run("status lab/K --json").prints("Text file busy");
+        lab.worker.stderr().matches("waits to start").count() > 3
+    });
     drop(writer);
     lab.run("wait lab/K").exits(0).prints("ran");
 }

@@ -31,6 +31,8 @@ pub struct Active {
     pub promise: Promise,
     /// A shim has seen its program begin. Until then, its start may yet be taken back.
     pub has_begun: bool,
+    /// Why its last start was put off. Users are still told so during the next try.
+    pub put_off_for: Option<Box<Obstacle>>,
     /// The programs that keep it from ending, now that its command has exited.
     pub awaited: Option<String>,
     /// The runner has a folder for it.
@@ -92,6 +94,7 @@ impl Active {
             upload,
             promise: Promise::default(),
             has_begun: false,
+            put_off_for: None,
             awaited: None,
             has_files: false,
             is_unpacking: false,
