@@ -163,6 +163,7 @@ keeper is a shim.
 | [Contradictions](contradictions.md) | Where the documents disagreed. |
 | [The check before sending](the-check-before-sending.md) | Why a saved request is judged again. |
 | [Stalls in the flood](stalls-in-the-flood.md) | What a commit waits for. |
+| [Items left in a handover](items-left-in-a-handover.md) | When a sealed set takes an item. |
 | [A steady CI](steady-ci.md) | The tests that failed now and then. |
 | [The parked work](parked-work.md) | Pools, segments and speed work that are not in the tree. |
 | [What format 6's fixes cost](what-format-6-cost.md) | Speed, disk and waiting. |

@@ -180,3 +180,16 @@ These are open, and have no script.
 - `fleet cancel` with a left job's first ID misses it once the worker has accepted its extension.
 - Under `rsync --inplace`, two loads each ran one job twice, of 1,111 and 807. Seven traced loads did not. The load's own retries may be the cause.
 - A client that stays open across `rotate-key` can save its old card, and `--leave` is then refused until the worker is reached.
+
+## What the latest fixes leave
+
+None of these has a script. [A patch](three-client-mends.patch) has three mends of the client, which have passed only their own scripts and three others.
+
+- A short job's dropped write that leaves no hole, or is on ZFS, still goes unseen. An ordinary sparse file now costs a sync of the whole disk.
+- After a reboot, a moved worker still waits for a silent former share. Nobody has tried to make it pass over a share that has its results.
+- An account that an earlier release had ended still passes a worker on by the name `owner`.
+- A node may forget at a restart that another was added. Items left in a handover were not tried with mixed releases.
+- `handle_delayed` sends progress with no reason, which may clear a client's reason for a moment.
+- In `batch`, a failed row's exit code may hide an unsent row's.
+- `holders_with_most_of_a_result_are_waited_for_through_a_stall` failed in one draft, and was not traced.
+- Six scripts about revocations, left cancels and lost mirrors rely on a job of 4 to 8 s to outlast their set-up.
