@@ -101,7 +101,8 @@ pub struct Account {
     /// The identity to which the worker's own administrator gave the name, in place of the roster's.
     #[n(10)]
     chosen: Option<Address>,
-    /// `earlier` comes from an identity that had the owner's name, but not the worker.
+    /// Whether `earlier` comes from an identity that had the owner's name, but not the worker.
+    /// Earlier releases did not record it.
     #[n(11)]
     is_disowned: Option<bool>,
 }

@@ -31,7 +31,7 @@ pub struct Change {
 impl Change {
     /// Whether `allow` continues an owner's local grant, which no revocation has ended.
     pub fn passes_on_ownership(&self) -> bool {
-        self.account.earlier.is_some() && self.account.is_disowned.is_none()
+        self.account.earlier.is_some() && self.account.is_disowned == Some(false)
     }
 }
 
@@ -70,7 +70,8 @@ impl<'a> Index<'a> {
 }
 
 impl State {
-    /// Whether the name's identity owns the worker, and not just as its fleet's administrator.
+    /// Whether the name's identity owns the worker, and not just as its fleet's administrator. An owner
+    /// who returns after a revocation gets the name back, for their results and keys, but not the worker.
     pub fn is_owned_by(&self, name: &str) -> bool {
         self.grant_named(name).zip(self.owner.as_ref()).is_some_and(|(grant, owner)| {
             grant.address == owner.address && owner.is_by_office.is_none()
@@ -361,7 +362,7 @@ impl Planner<'_> {
         // release left no count, so its ending may have been one.
         let earlier = earlier.filter(|_| is_replaced && revocations == Some(0));
         let is_disowned = match present {
-            Some(_) => (name == self.reserved && !self.state.is_owned_by(&name)).then_some(true),
+            Some(_) => (name == self.reserved).then(|| !self.state.is_owned_by(&name)),
             None => account.is_disowned,
         };
         let account = Account {

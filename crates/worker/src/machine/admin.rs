@@ -203,7 +203,7 @@ impl<D: Disk> Worker<D> {
                     Ok(answer)
                 }
             },
-            Command::Revoke { name } if name == OWNER && self.has_named_owner() => {
+            Command::Revoke { name } if name == OWNER && self.state.is_owned_by(OWNER) => {
                 Err("the owner cannot be revoked; allow `owner` with another address instead"
                     .into())
             }

@@ -31,12 +31,6 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Whether the owner has the name [`OWNER`]. One who returns after a revocation gets that name
-    /// back, for their results and keys, but not the worker.
-    pub(super) fn has_named_owner(&self) -> bool {
-        self.state.is_owned_by(OWNER)
-    }
-
     pub(super) fn make_owner(&mut self, address: Address) -> Result {
         self.record_owner(address, None)
     }
@@ -126,7 +120,7 @@ impl<D: Disk> Worker<D> {
         }
         self.reserve(CHANGE_BYTES)?;
         let permits = self.inherited_permits(name, address);
-        let is_owners = name == OWNER && self.has_named_owner();
+        let is_owners = name == OWNER && self.state.is_owned_by(OWNER);
         self.end_grant(name, None)?;
         let (id, ended, replaced) = (GrantId(self.rng.bytes()), None, None);
         let grant =

@@ -3,7 +3,7 @@
 //! The worker itself obeys a change at once. The change is *confirmed* when the policy that follows
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
-use super::{Effect, Result, Worker, commits::Step};
+use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
 use crate::{blobs::Call, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
@@ -248,7 +248,7 @@ impl<D: Disk> Worker<D> {
         let admins = roster.into_iter().flat_map(|roster| roster.admins()).filter(|it| !it.removed);
         // An owner who was named on the worker does not depend on the roster, unless they are an
         // administrator too: the mirrors must then obey their removal.
-        let owners_fleet = fleet.filter(|_| !self.has_named_owner());
+        let owners_fleet = fleet.filter(|_| !self.state.is_owned_by(OWNER));
         let owner = self.state.owner.as_ref().map(|owner| (owner.address, owners_fleet));
         owner.into_iter().chain(admins.map(|admin| (admin.address, fleet))).collect()
     }

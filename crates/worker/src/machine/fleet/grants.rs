@@ -150,7 +150,7 @@ impl<D: Disk> Worker<D> {
             let planner =
                 Planner { state: &self.state, membership, index, worker, reserved: OWNER };
             if let Some(change) = planner.plan(id, person) {
-                let had_named_owner = self.has_named_owner();
+                let had_named_owner = self.state.is_owned_by(OWNER);
                 self.change_account(membership.fleet, id, change)?;
                 if had_named_owner {
                     // At once, since a later entry may give the same identity its name back.
@@ -205,7 +205,7 @@ impl<D: Disk> Worker<D> {
 
     fn change_account(&mut self, fleet: Address, id: FactId, change: Change) -> Result {
         let stays_owner = change.account.name == OWNER
-            && (change.passes_on_ownership() || self.has_named_owner());
+            && (change.passes_on_ownership() || self.state.is_owned_by(OWNER));
         let Change { revoke, replace, allow, account, others } = change;
         let is_saved = self.state.fleet.account(fleet, id) == Some(&account);
         if is_saved && revoke.is_empty() && replace.is_empty() && allow.is_none() {
@@ -235,7 +235,7 @@ impl<D: Disk> Worker<D> {
         let Some(owner) = self.state.owner.as_ref().map(|owner| owner.address) else {
             return Ok(());
         };
-        if self.has_named_owner() || roster.is_admin(owner) {
+        if self.state.is_owned_by(OWNER) || roster.is_admin(owner) {
             return Ok(());
         }
         let admins = roster.present(Kind::Person).filter(|(_, address)| roster.is_admin(*address));

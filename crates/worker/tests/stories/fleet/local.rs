@@ -276,6 +276,21 @@ fn an_owners_next_identity_owns_the_worker_unless_a_revocation_came_between() {
 }
 
 #[test]
+fn a_former_owner_who_is_limited_does_not_get_the_worker_with_their_next_identity() {
+    let mut bench = Bench::new();
+    replace(&mut bench, "owner", BOB);
+    bench.ask(BOB, ClientMessage::Introduce(bench.users[BOB].public().clone()));
+    let (mut bench, mut admin) = join(bench);
+    publish(&mut bench, &mut admin, |edit| edit.revoke("bob").map(drop));
+    admin.invite(&mut bench, "bob", &terms(true), BOB);
+    say(&mut bench, |it| allow(it, "owner", BOB, &["echo"]));
+    admin.invite(&mut bench, "bob", &terms(true), OTHER);
+    confirm_name(&mut bench, "owner", OTHER);
+    // No owner can be revoked.
+    say(&mut bench, |_| Command::Revoke { name: "owner".into() });
+}
+
+#[test]
 fn a_member_cannot_change_keys_behind_the_rosters_back() {
     let (mut bench, _) = fleet();
     let grant = bench.card(BOB).grant.unwrap();
