@@ -41,6 +41,7 @@ pub fn failed_write(root: &Path) -> io::Result<Option<io::Error>> {
 
 /// Whether a file of this tree has bytes that are neither on the disk nor in memory. A sparse file
 /// has, and so has one whose dropped write now reads as zeros, whoever was told of the error.
+/// What cannot be looked at may have them too.
 pub fn has_holes(root: &Path) -> bool {
     // ZFS would sync its whole pool to answer: see `zfs_dmu_offset_next_sync` in zfs(4).
     const ZFS: rustix::fs::FsWord = 0x2fc1_2fc1;
@@ -48,14 +49,19 @@ pub fn has_holes(root: &Path) -> bool {
         return false;
     }
     let mut is_found = false;
-    let _ = walk(root, |entry| {
-        if !is_found
-            && entry.bytes() > 0
-            && let Ok(file) = entry.open()
-        {
-            is_found = seek(&file, SeekFrom::Hole(0)).is_ok_and(|at| at < entry.bytes());
+    let walked = walk(root, |entry| {
+        if !is_found && entry.bytes() > 0 {
+            is_found = seek(entry.open()?, SeekFrom::Hole(0))? < entry.bytes();
         }
         Ok(())
     });
-    is_found
+    is_found || walked.is_err()
+}
+
+#[test]
+fn a_tree_that_cannot_be_looked_at_may_have_holes() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("reads"), "ACGT").unwrap();
+    assert!(!has_holes(dir.path()) && !has_holes(&dir.path().join("absent")));
+    assert!(has_holes(&dir.path().join("x".repeat(300))));
 }
