@@ -1,11 +1,20 @@
-# A backup that only reads can interrupt a starting job
+# A backup that only read interrupted a starting job
 
-**Open.** Found by a model that tested the operator's tools.
+**Found by** a model that tested the operator's tools.
 
-**How it showed.** A job without `require_key` is `interrupted` if, in its first 500 ms, a backup resets a parent folder's access time and makes a file above that. A job that was started ahead, has no inotify instance, or lies under a folder that its account cannot list, is exposed too.
+**How it showed.** A job without `require_key` was `interrupted` if, in its first 500 ms, a backup reset a parent folder's access time and made a file above that.
 
 **Cause.** Folders' times cannot tell that from a rename that was undone.
 
-**Towards a fix.** Reagents [use inotify from the start](a-backup-that-only-reads-passes-for-a-move-of-the-run-folder.md). An instance for each short job would slow sweeps, and one for each idle shim would use up the account's. Demanding equal times would miss real moves. None of the three was built.
+**Fix.** A runner's shims share one fanotify group, which watches the folders above their slots. Nobody reads it. While it is empty, no folder
+that it watches was renamed, whatever their times suggest. It only ever overrules an alarm, and a shim without it goes by the times.
+
+**What was weighed.** An inotify instance for each short job would slow sweeps. One for each shim, or even each worker, would take those that
+[reagents need](a-backup-that-only-reads-passes-for-a-move-of-the-run-folder.md). Demanding equal times would miss real moves.
+
+**Cost.** One of the account's fanotify groups for each worker. As inotify does, it misses a rename by another client of a share.
+
+**Still open,** with no script: where fanotify is refused, as to ordinary accounts before Linux 5.13, for a folder that the account cannot list,
+and in shims that have lived through a true rename.
 
 **Test.** `testing/regressions/limits/a-backup-that-only-reads-interrupts-a-starting-job.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Without inotify, a move is inferred from folders' times, and those two steps leave the same ones.
 
-**Fix.** Inotify watches for moves from before a reagent's spawn, and after 500 ms for a task with `rewinds`. [Other jobs' first 500 ms](a-backup-that-only-reads-interrupts-a-starting-job.md) stay open.
+**Fix.** Inotify watches for moves from before a reagent's spawn, and after 500 ms for a task with `rewinds`. [Other jobs' first 500 ms](a-backup-that-only-reads-interrupts-a-starting-job.md) have their own page.
 
 **Cost.** Those jobs take an inotify instance.
 

@@ -39,6 +39,7 @@ pub struct Supervisor {
     /// The shims' end of the queue, and their table of claims.
     offers: Channel,
     claims: OwnedFd,
+    renames: Option<os::Renames>,
     shims: Vec<ShimHandle>,
     /// The jobs of dead shims, until the disk gives up what they left.
     lost: Vec<(Ticket, Finished)>,
@@ -76,6 +77,7 @@ impl Supervisor {
             queue,
             offers,
             claims,
+            renames: None,
             shims: Vec::new(),
             lost: Vec::new(),
             retry_at: None,
@@ -203,7 +205,9 @@ impl Supervisor {
     fn start_shim(&mut self, slot: u16) -> io::Result<()> {
         let (ours, theirs) = Channel::pair()?;
         let setup = wire::encode(&Setup { slot, ..self.setup.clone() })?;
-        ours.send_with_file(&setup, self.claims.as_fd())?;
+        let unspoilt = self.renames.take().filter(os::Renames::has_seen_none);
+        self.renames = unspoilt.or_else(|| os::Renames::new().ok());
+        ours.send_with_files(&setup, self.claims.as_fd(), self.renames.as_ref().map(AsFd::as_fd))?;
         let process = os::spawn_self(shim::FLAG, self.offers.as_fd(), theirs.as_fd())?;
         let channel = Arc::new(ours);
         self.queue.with(|queue| {

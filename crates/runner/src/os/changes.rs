@@ -1,4 +1,4 @@
-//! The changes to the files of a tree, as inotify(7) reports them.
+//! The changes to the files of a tree, as inotify(7) reports them. Folders that it cannot watch are polled.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use super::polling::Polling;
 use crate::verdict::Change;
 
 /// An account's watches are limited, and the newest folders are those that still change.
@@ -27,7 +28,8 @@ const CHANGES: [(ReadFlags, Change); 5] = [
 
 /// Paths start at the tree's parent, which is watched too, since the tree may be made again.
 pub struct TreeWatch {
-    events: OwnedFd,
+    events: Option<OwnedFd>,
+    polling: Polling,
     parent: PathBuf,
     name: PathBuf,
     /// By their watches, whose numbers rise.
@@ -38,30 +40,38 @@ pub struct TreeWatch {
 }
 
 impl TreeWatch {
-    /// It watches only the folders `above` until it is told to [begin](Self::begin).
-    pub fn new(parent: &Path, name: &Path, above: &[File]) -> io::Result<Self> {
-        let mut watch = Self {
-            events: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?,
+    /// It sees no moves.
+    pub fn polling(parent: &Path, name: &Path) -> Self {
+        Self {
+            events: None,
+            polling: Polling::default(),
             parent: parent.into(),
             name: name.into(),
             folders: BTreeMap::new(),
             changes: Vec::new(),
-            has_moved: Some(false),
-        };
+            has_moved: None,
+        }
+    }
+
+    /// It watches only the folders `above` until it is told to [begin](Self::begin).
+    pub fn new(parent: &Path, name: &Path, above: &[File]) -> io::Result<Self> {
+        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        let mut has_moved = Some(false);
         for folder in above {
             let path = format!("/proc/self/fd/{}", folder.as_raw_fd());
-            match inotify::add_watch(&watch.events, path, WatchFlags::MOVE_SELF) {
+            match inotify::add_watch(&events, path, WatchFlags::MOVE_SELF) {
                 Ok(_) => {}
                 // Only a folder that may be listed can be watched.
-                Err(rustix::io::Errno::ACCESS) => watch.has_moved = None,
+                Err(rustix::io::Errno::ACCESS) => has_moved = None,
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(watch)
+        Ok(Self { events: Some(events), has_moved, ..Self::polling(parent, name) })
     }
 
-    pub fn begin(&mut self) -> io::Result<()> {
-        self.add_folder(PathBuf::new()).map(|()| self.scan())
+    pub fn begin(&mut self) {
+        self.add_folder(PathBuf::new());
+        self.scan();
     }
 
     /// Whether a folder above it had been renamed when the changes were last taken.
@@ -74,6 +84,11 @@ impl TreeWatch {
         self.add_tree(&self.name.clone());
     }
 
+    /// The next changes include those of polled folders, however long that takes.
+    pub fn hurry(&mut self) {
+        self.polling.hurry();
+    }
+
     /// Returns those since the last call, or `None` if the kernel had no room for them all.
     pub fn take_changes(&mut self) -> Option<Vec<(PathBuf, Change)>> {
         let mut is_whole = true;
@@ -81,6 +96,8 @@ impl TreeWatch {
             is_whole &= !flags.contains(ReadFlags::QUEUE_OVERFLOW);
             if flags.contains(ReadFlags::MOVE_SELF) {
                 self.has_moved = Some(true);
+            } else if flags.contains(ReadFlags::IGNORED) {
+                self.folders.remove(&watch);
             }
             let path = self.folders.get(&watch).zip(name).map(|(folder, name)| folder.join(name));
             let path = path.filter(|it| it.starts_with(&self.name));
@@ -94,12 +111,22 @@ impl TreeWatch {
                 _ => {}
             }
         }
+        for (path, is_folder) in self.polling.poll(&self.parent) {
+            if !path.starts_with(&self.name) {
+                continue;
+            } else if !is_folder {
+                self.changes.push((path, Change::Polled));
+            } else if !self.polling.has(&path) && !self.folders.values().any(|it| *it == path) {
+                self.add_tree(&path);
+            }
+        }
         Some(mem::take(&mut self.changes)).filter(|_| is_whole)
     }
 
     fn read_events(&self) -> Vec<(i32, ReadFlags, Option<PathBuf>)> {
+        let Some(events) = &self.events else { return Vec::new() };
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let (mut reader, mut all) = (inotify::Reader::new(&self.events, &mut buffer), Vec::new());
+        let (mut reader, mut all) = (inotify::Reader::new(events, &mut buffer), Vec::new());
         while (all.len() < MAX_EVENTS || !reader.is_buffer_empty())
             && let Ok(event) = reader.next()
         {
@@ -111,33 +138,42 @@ impl TreeWatch {
 
     /// A folder may be gone again, or closed to its owner.
     fn add_tree(&mut self, top: &Path) {
-        let _ = self.add_folder(top.into());
+        self.add_folder(top.into());
         let _ = super::walk(&self.parent.join(top), |entry| {
             if entry.is_dir() {
-                let _ = self.add_folder(top.join(entry.path));
-            } else if self.changes.len() < MAX_EVENTS {
-                self.changes.push((top.join(entry.path), Change::Added));
+                self.add_folder(top.join(entry.path));
+            } else if self.changes.len() < MAX_EVENTS
+                && let path = top.join(entry.path)
+                && path.parent().is_none_or(|it| !self.polling.has(it))
+            {
+                self.changes.push((path, Change::Added));
             }
             Ok(())
         });
     }
 
-    fn add_folder(&mut self, path: PathBuf) -> io::Result<()> {
+    fn add_folder(&mut self, path: PathBuf) {
         let events = CHANGES.map(|(flags, _)| WatchFlags::from_bits_retain(flags.bits()));
         let options = WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW | WatchFlags::EXCL_UNLINK;
         let flags = WatchFlags::from_iter(events) | options;
-        let watch = inotify::add_watch(&self.events, self.parent.join(&path), flags)?;
+        let Some(events) = &self.events else { return self.polling.add(path) };
+        let Ok(watch) = inotify::add_watch(events, self.parent.join(&path), flags) else {
+            return self.polling.add(path);
+        };
+        self.polling.remove(&path);
         self.folders.insert(watch, path);
         if self.folders.len() > MAX_FOLDERS {
             let below = self.folders.extract_if(.., |_, path| !self.name.starts_with(path));
-            below.take(1).for_each(|(oldest, _)| _ = inotify::remove_watch(&self.events, oldest));
+            for (oldest, path) in below.take(1) {
+                let _ = inotify::remove_watch(events, oldest);
+                self.polling.add(path);
+            }
         }
-        Ok(())
     }
 
     fn remove_tree(&mut self, top: &Path) {
         for (watch, _) in self.folders.extract_if(.., |_, path| path.starts_with(top)) {
-            let _ = inotify::remove_watch(&self.events, watch);
+            self.events.iter().for_each(|events| _ = inotify::remove_watch(events, watch));
         }
     }
 }

@@ -62,27 +62,33 @@ impl Channel {
         }
     }
 
-    pub fn send_with_file(&self, message: &[u8], file: BorrowedFd) -> io::Result<()> {
-        let files = [file];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    pub fn send_with_files(
+        &self,
+        message: &[u8],
+        first: BorrowedFd,
+        second: Option<BorrowedFd>,
+    ) -> io::Result<()> {
+        let files = Vec::from_iter([first].into_iter().chain(second));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
         net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL)?;
         Ok(())
     }
 
-    pub fn receive_with_file(&self) -> io::Result<(Vec<u8>, OwnedFd)> {
+    pub fn receive_with_files(&self) -> io::Result<(Vec<u8>, OwnedFd, Option<OwnedFd>)> {
         let mut message = vec![0; MAX_MESSAGE_BYTES];
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let parts = &mut [IoSliceMut::new(&mut message)];
         let received = net::recvmsg(self, parts, &mut control, RecvFlags::CMSG_CLOEXEC)?;
         message.truncate(received.bytes);
-        let file = control.drain().find_map(|part| match part {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+        let files = control.drain().find_map(|part| match part {
+            RecvAncillaryMessage::ScmRights(mut files) => Some((files.next()?, files.next())),
             _ => None,
         });
-        Ok((message, file.ok_or(io::ErrorKind::UnexpectedEof)?))
+        let (first, second) = files.ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok((message, first, second))
     }
 
     /// Ends both directions for every process that holds either end.

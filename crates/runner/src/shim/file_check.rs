@@ -33,13 +33,26 @@ impl FileCheck {
         if u32::from(slot) >= most / 2 {
             return Err(io::Error::other("too many jobs run at once"));
         }
-        let watch = TreeWatch::new(&workspace, OUT.as_ref(), &parents.0)?;
-        Ok(Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false })
+        let watch = TreeWatch::new(&workspace, OUT.as_ref(), &parents.folders)?;
+        Ok(Self::with(watch, workspace, began))
+    }
+
+    /// For a job that gets no inotify instance.
+    pub fn polling(workspace: PathBuf, began: SystemTime) -> Self {
+        Self::with(TreeWatch::polling(&workspace, OUT.as_ref()), workspace, began)
+    }
+
+    fn with(watch: TreeWatch, workspace: PathBuf, began: SystemTime) -> Self {
+        Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false }
     }
 
     /// Until then it sees only moves.
-    pub fn watch_files(&mut self) -> io::Result<()> {
-        self.watch.begin()
+    pub fn watch_files(&mut self) {
+        self.watch.begin();
+    }
+
+    pub fn prepare_last_look(&mut self) {
+        self.watch.hurry();
     }
 
     /// As of the last look.

@@ -109,7 +109,7 @@ struct Running {
 
 impl<'a> Shim<'a> {
     fn set_up(worker: &'a Channel) -> io::Result<Self> {
-        let (message, claims) = worker.receive_with_file()?;
+        let (message, claims, renames) = worker.receive_with_files()?;
         let setup: Setup = wire::decode(&message)?;
         let children = Children::adopt_orphans()?;
         let environment = Environment::new();
@@ -125,7 +125,7 @@ impl<'a> Shim<'a> {
         folders::make_dir(&slot)?;
         os::unlock(&slot);
         let slot = folders.full_name(&slot);
-        let parents = Parents::open(&slot)?;
+        let parents = Parents::open(&slot, renames.map(os::Renames))?;
         let turns = Turns::open().ok();
         let enter = |private| Sandbox::prepare(private, &slot, setup.siblings.clone());
         let sandbox = setup.private.as_deref().map(enter).transpose()?;

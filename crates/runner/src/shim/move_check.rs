@@ -1,18 +1,26 @@
 //! Shows that a folder above a job's was renamed while no inotify instance watched it.
 //!
 //! A rename sets a folder's time of change alone, and the time of modification of the folder above.
-//! New entries set both of its times, and a `chmod` leaves the folder above alone.
+//! New entries set both of its times, and a `chmod` leaves the folder above alone. But a backup that
+//! puts access times back can leave the same times, so they count only where nothing vouches for a folder.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use crate::os::Renames;
+
 /// Some file systems read the clock anew for each of a rename's times.
 const AT_ONCE_NS: i128 = 50_000;
 
 /// A slot's folder, and each one above it in turn.
-pub struct Parents(pub Vec<File>);
+pub struct Parents {
+    pub folders: Vec<File>,
+    renames: Option<Renames>,
+    /// For each, whether `renames` has it.
+    are_watched: Vec<bool>,
+}
 
 pub struct MoveCheck(Vec<Option<Times>>);
 
@@ -25,13 +33,19 @@ struct Times {
 
 impl Parents {
     /// Call it before the sandbox hides them.
-    pub fn open(slot: &Path) -> io::Result<Self> {
+    pub fn open(slot: &Path, renames: Option<Renames>) -> io::Result<Self> {
         let open = |path| File::options().read(true).custom_flags(libc::O_PATH).open(path);
         // No rename leaves a file system, and one that is further up may be a share that hangs.
         let device = slot.metadata()?.dev();
         let near =
             slot.ancestors().take_while(|it| it.metadata().is_ok_and(|it| it.dev() == device));
-        near.map(open).collect::<io::Result<_>>().map(Self)
+        let folders: Vec<_> = near.map(open).collect::<io::Result<_>>()?;
+        let watch = |folder| renames.as_ref().is_some_and(|it| it.add(folder).is_ok());
+        Ok(Self { are_watched: folders.iter().map(watch).collect(), folders, renames })
+    }
+
+    fn has_surely_stayed(&self, index: usize) -> bool {
+        self.are_watched[index] && self.renames.as_ref().is_some_and(Renames::has_seen_none)
     }
 }
 
@@ -45,18 +59,19 @@ impl MoveCheck {
                 modified: nanos(it.mtime(), it.mtime_nsec()),
             })
         };
-        Self(parents.0.iter().map(times).collect())
+        Self(parents.folders.iter().map(times).collect())
     }
 
     /// Since the last call.
     pub fn has_moved(&mut self, parents: &Parents) -> bool {
         let before = std::mem::replace(self, Self::new(parents));
-        before.0.windows(2).zip(self.0.windows(2)).any(|times| {
+        before.0.windows(2).zip(self.0.windows(2)).enumerate().any(|(index, times)| {
             matches!(times, ([Some(was), Some(above_was)], [Some(is), Some(above_is)])
                 if is.changed != was.changed
                     && is.changed != is.modified
                     && above_is.modified != above_was.modified
                     && above_is.modified + AT_ONCE_NS >= is.changed)
+                && !parents.has_surely_stayed(index)
         })
     }
 }

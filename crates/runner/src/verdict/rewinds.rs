@@ -37,6 +37,8 @@ pub enum Change {
     /// Its times, mode, owner or links were set.
     Dated,
     Removed,
+    /// Nothing reports its changes, and it may have had any number of them.
+    Polled,
 }
 
 /// A file's or a folder's metadata. All times are the disk's, since 1970.
@@ -93,6 +95,7 @@ struct History {
     was_deleted: bool,
     /// Whether its bytes were written under this name.
     is_written: bool,
+    is_polled: bool,
 }
 
 /// What a file has come back as.
@@ -191,9 +194,7 @@ impl Rewinds {
 
     /// Some changes were lost, so any file may be in the middle of a copy.
     pub fn handle_gap(&mut self) {
-        for file in self.recent.values_mut().chain(self.older.values_mut()) {
-            (file.draft, file.last_change, file.is_seen) = (None, None, false);
-        }
+        self.recent.values_mut().chain(self.older.values_mut()).for_each(|it| it.handle_gap());
     }
 
     fn history(&mut self, path: &Path) -> &mut History {
@@ -206,7 +207,14 @@ impl Rewinds {
 }
 
 impl History {
+    fn handle_gap(&mut self) {
+        (self.draft, self.last_change, self.is_seen) = (None, None, false);
+    }
+
     fn handle_change(&mut self, change: Change, period: &RangeInclusive<Duration>) {
+        if mem::replace(&mut self.is_polled, change == Change::Polled) != self.is_polled {
+            self.handle_gap();
+        }
         let ended_version = self.version_ended_by(change, *period.start());
         if let Some(time) = ended_version.filter(|it| *it > self.outdated_before) {
             let seen = self.last_state.filter(|it| it.modified == time);
@@ -226,7 +234,8 @@ impl History {
         (self.last_change, self.is_seen) = (Some((change, *period.end())), false);
         self.has_seen_bytes &= change == Change::Dated;
         match change {
-            Change::Written => {
+            // With no close to end it, a draft counts as a version only if the file gets shorter.
+            Change::Written | Change::Polled => {
                 self.peak.take_if(|_| self.draft.as_ref().is_none_or(|it| it.is_closed));
                 self.draft = Some(Draft { written_after: *period.start(), is_closed: false });
                 self.is_written = true;
@@ -272,8 +281,11 @@ impl History {
                 self.deleted_at(last_look).and(Some(self.removed_version))
             }
             // A slow write sets the time long before it is reported.
-            (None, Change::Written) => lasting.filter(FileState::is_dated).map(|it| it.modified),
+            (None, Change::Written | Change::Polled) => {
+                lasting.filter(FileState::is_dated).map(|it| it.modified)
+            }
             (Some(Draft { is_closed: false, .. }), Change::Written) => None,
+            (Some(_), Change::Polled) => None,
             // `tar` dates a file in a way that passes for a write.
             (None, _) | (Some(Draft { is_closed: true, .. }), Change::Removed) => {
                 lasting.map(|it| it.modified)

@@ -105,6 +105,7 @@ pub fn watch(
         (began.elapsed(), Some(Span { started_ms, exited_ms: Now::system().wall_ms }));
     watch.drain_pipes(watch.offer.launch.max_output + os::MAX_PIPE_BYTES);
     watch.announce(None);
+    watch.files.iter_mut().for_each(FileCheck::prepare_last_look);
     watch.check_folder();
     watch.files = None;
     if watch.out.is_missing() {
@@ -335,15 +336,8 @@ impl Watch<'_> {
     fn look(&mut self) {
         self.shim.lock.renew();
         self.counter.advance();
-        if self.watch_files_at.take_if(|at| *at <= Instant::now()).is_some()
-            && let Err(error) = self.watch_files()
-            && !self.offer.launch.end_rules.rewinds
-        {
-            let job = self.offer.launch.job;
-            self.shim.warn(format!(
-                "a restore of single files of job {job} would go unnoticed: {error}; raise the \
-                 limits in /proc/sys/fs/inotify"
-            ));
+        if self.watch_files_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.watch_files();
         }
         self.check_folder();
         self.look_at_orphans();
@@ -424,16 +418,28 @@ impl Watch<'_> {
         }
     }
 
-    fn watch_files(&mut self) -> io::Result<()> {
+    fn watch_files(&mut self) {
         if self.files.is_none() {
-            self.files = Some(self.shim.file_check(&self.workspace, &self.out)?);
+            let watched = self.shim.file_check(&self.workspace, &self.out);
+            self.files = Some(watched.unwrap_or_else(|error| self.poll_files(&error)));
             // For the time until the watch began.
             if self.moves.has_moved(&self.shim.parents) {
                 self.verdict.handle_replaced();
             }
         }
         let wanted = self.files.as_mut().filter(|_| !self.offer.launch.end_rules.rewinds);
-        wanted.map_or(Ok(()), FileCheck::watch_files)
+        wanted.into_iter().for_each(FileCheck::watch_files);
+    }
+
+    fn poll_files(&self, why: &io::Error) -> FileCheck {
+        let job = self.offer.launch.job;
+        if !self.offer.launch.end_rules.rewinds {
+            self.shim.warn(format!(
+                "some restores of single files of job {job} would go unnoticed: {why}; raise the \
+                 limits in /proc/sys/fs/inotify"
+            ));
+        }
+        FileCheck::polling(self.shim.folders.full_name(&self.workspace), self.out.lifetime().start)
     }
 
     fn save(&mut self) {

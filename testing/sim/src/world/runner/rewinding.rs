@@ -84,3 +84,28 @@ fn a_deleted_file_may_come_back_alone_and_as_its_newest_version() {
     assert_eq!(with(&[Write, Close], &[]), Some(FILE.into()));
     assert_eq!(with(&[], &[DateFolder, Look]), Some(FOLDER.into()));
 }
+
+#[test]
+fn a_polled_file_goes_back_only_if_it_gets_shorter() {
+    // Each look finds that change and length, and the time of that look or else of the first.
+    let is_rewound = |looks: &[(Change, u64, bool)]| {
+        let mut rewinds = Rewinds::new(Duration::ZERO);
+        looks.iter().zip(1..).any(|(&(change, bytes, is_dated), look)| {
+            let changed = STEP * look;
+            let modified = if is_dated { SOURCE_TIME } else { changed };
+            let file = FileState { is_folder: false, bytes, born: None, modified, changed };
+            rewinds.handle_look(vec![(FILE.into(), change)], changed, |_| Some(file)).is_some()
+        })
+    };
+    let (first, back) = ((Change::Polled, 5, false), (Change::Polled, 5, true));
+    assert!(is_rewound(&[first, (Change::Polled, 9, false), back]));
+    assert!(!is_rewound(&[first, (Change::Polled, 3, false), (Change::Polled, 5, false), back]));
+    // The end of a copy was missed, and its folder was made again under a watch.
+    let unfinished = (Change::Polled, 3, false);
+    assert!(!is_rewound(&[
+        first,
+        unfinished,
+        (Change::Added, 0, false),
+        (Change::Written, 5, true)
+    ]));
+}
