@@ -8,6 +8,8 @@
 
 **Fix.** A left request comes with a wish that names each pending one that it extends. If the fleet has cancelled one of those, the wish acts as a cancel.
 
-**Cost.** A new kind of wish, which earlier workers skip and earlier clients do not send. An order that reaches the worker only after it has accepted the second request still needs that one's ID.
+**A second round.** An order that came after the worker had accepted the second request still missed it, since the wish was gone by then. A fleet's worker now records the wish, with its user's name, for as long as it has the job. It counts only for a job of that name.
 
-**Test.** `testing/regressions/fleet/a-fleets-cancel-misses-a-left-job-that-was-extended.py`.
+**Cost.** A new kind of wish, which earlier workers skip and earlier clients do not send, and a record of about 80 bytes for each.
+
+**Tests.** `testing/regressions/fleet/a-fleets-cancel-misses-a-left-job-that-was-extended.py`, and the story `a_cancel_from_afar_reaches_an_accepted_extension_but_no_job_of_another_user`, with a mutant.

@@ -274,6 +274,13 @@ impl<D: Disk> Worker<D> {
                 self.state.homes.remove(&subject);
                 Ok(())
             }
+            Some(Record::Extends(job, first, _))
+                if !self.state.jobs.contains_key(&job) && !self.left.may_bring(job) =>
+            {
+                self.state.extensions.remove(&(job, first));
+                self.state.homes.remove(&subject);
+                Ok(())
+            }
             Some(Record::Dropped(job, deadline_ms)) => self.cover(job, deadline_ms, run),
             current => current.map_or(Ok(()), |record| self.record(record)),
         }

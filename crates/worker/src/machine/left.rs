@@ -137,6 +137,11 @@ impl Left {
         all.filter(|it| matches!(it.wish, Wish::Submit(_))).filter_map(|it| it.key)
     }
 
+    /// Whether a request with this ID is undecided.
+    pub fn may_bring(&self, job: JobId) -> bool {
+        self.due.iter().chain(&self.waiting).chain(&self.lapsed).any(|it| it.job == job)
+    }
+
     pub fn needs_rechecks(&self) -> bool {
         !self.items.is_empty()
     }
@@ -487,7 +492,10 @@ impl<D: Disk> Worker<D> {
                 self.submit(caller, signed.clone(), true)?
             }
             Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
-            Wish::CancelId(_) | Wish::Extends(..) => return Ok(true),
+            Wish::CancelId(_) => return Ok(true),
+            Wish::Extends(_, first) => {
+                return self.note_extension(caller.user, *job, *first).map(|()| true);
+            }
         }
         // A job that is being stored heeds a cancel only if that is stuck, so it is repeated.
         let is_cancel = matches!(wish, Wish::Cancel(_) | Wish::CancelId(_));

@@ -47,6 +47,8 @@ pub struct State {
     /// See [`Record::Held`].
     pub held: BTreeMap<JobId, record::Hold>,
     pub held_keys: BTreeSet<Hash>,
+    /// See [`Record::Extends`].
+    pub extensions: BTreeMap<(JobId, JobId), String>,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -119,6 +121,7 @@ pub enum Subject {
     Release(JobId),
     Hold(JobId),
     HeldKey(Hash),
+    Extension(JobId, JobId),
     Permits(JobId),
     MailboxKey(Address),
     Fleet(crate::fleet::Subject),
@@ -165,6 +168,9 @@ impl State {
             Record::HeldKey(key, false) => {
                 self.held_keys.remove(key);
                 self.homes.remove(&Subject::HeldKey(*key));
+            }
+            Record::Extends(job, first, user) => {
+                drop(self.extensions.insert((*job, *first), user.clone()))
             }
             Record::Cancelled(job, why) => drop(self.cancels.insert(*job, why.clone())),
             Record::Leads(leads) => self.leads.clone_from(leads),
@@ -283,6 +289,9 @@ impl State {
             Subject::Hold(job) => Some(Record::Held(job, Some(*self.held.get(&job)?))),
             Subject::HeldKey(key) => {
                 self.held_keys.contains(&key).then_some(Record::HeldKey(key, true))
+            }
+            Subject::Extension(job, first) => {
+                Some(Record::Extends(job, first, self.extensions.get(&(job, first))?.clone()))
             }
             Subject::Cancel(job) => Some(Record::Cancelled(job, self.cancels.get(&job)?.clone())),
             Subject::Leads => Some(Record::Leads(self.leads.clone())),
@@ -518,6 +527,7 @@ impl Subject {
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Held(job, Some(_)) => Some(Self::Hold(*job)),
             Record::HeldKey(key, true) => Some(Self::HeldKey(*key)),
+            Record::Extends(job, first, _) => Some(Self::Extension(*job, *first)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),

@@ -93,6 +93,10 @@ pub enum Record {
     /// Whether the next job of a name and key, or work, is to be held. It has their [`held_key`].
     #[n(81)]
     HeldKey(#[n(0)] Hash, #[n(1)] bool),
+    /// By the word of the user with this name, the first job repeats the second for longer. An order
+    /// to cancel the second is meant for both.
+    #[n(86)]
+    Extends(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] String),
     /// Why a job that could not be ended at once was cancelled.
     #[n(35)]
     Cancelled(#[n(0)] JobId, #[n(1)] String),

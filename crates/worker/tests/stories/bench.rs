@@ -5,6 +5,7 @@ use sealrun_mirror::Mirror;
 use sealrun_protocol::{
     Envelope, Identity, JobId, Label, Now, Rng, attachment, codec,
     job::{Action, Outcome, Request, State, Statement, Verdict},
+    left::{Cover, Item, Wish},
     mailbox::{Letter, MailboxKey, Message, Name, Search},
     message::{Card, ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo, Route},
@@ -326,6 +327,23 @@ impl Bench {
             Ok(Envelope::Mailbox(Message::Found(_, len))) => Some((datagram.data.clone(), len)),
             _ => None,
         }
+    }
+
+    /// Hands these to the mirror alone.
+    pub fn leave(&mut self, user: usize, wishes: Vec<Wish>) {
+        let (worker, (blobs, cancels, epoch, grant)) = (self.address(), Default::default());
+        let cover = Cover { worker, lifetime_ms: 3_600_000, blobs, cancels, epoch, grant };
+        let item =
+            Item::new(&self.users[user], self.identity.public(), cover, wishes, &mut self.rng);
+        let (head, data) = (Envelope::Leave.encode(), codec::encode(&item.unwrap()).into());
+        let from = Route::Back { node: 0, connection: user as u64 };
+        let delivery = LinkEvent::Delivery(Delivery { from, head, data });
+        self.mirror.handle_link(&delivery, self.mirror_now()).unwrap();
+        // The answer is not the worker's.
+        self.mirror.flush(self.mirror_now()).unwrap();
+        self.mirror_disk.finish_syncs();
+        self.mirror.handle_synced(self.mirror_now()).unwrap();
+        while self.mirror.poll_command().is_some() {}
     }
 
     fn connect(&mut self) {

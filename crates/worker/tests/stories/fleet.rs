@@ -12,6 +12,7 @@ use sealrun_protocol::{
         Terms, Ticket, Value,
     },
     job::{KeyScope, Reason, Request, State, Verdict},
+    left::Wish,
     message::{ClientMessage, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, MirrorInfo},
 };
@@ -256,6 +257,31 @@ fn a_job_that_was_cancelled_from_afar_before_it_arrived_does_not_run() {
     bench.submit(BOB, &request);
     bench.pass(SECOND);
     assert_eq!(bench.runs(job), 0);
+}
+
+#[test]
+fn a_cancel_from_afar_reaches_an_accepted_extension_but_no_job_of_another_user() {
+    for (says_so, runs) in [(BOB, 0), (OWNER, 1)] {
+        let (mut bench, mut admin) = fleet();
+        let worker = bench.address();
+        assert!(bench.card(OWNER).grant.is_some());
+        bench.command(Command::Pause { task: None }).unwrap().unwrap();
+        let [first, second] = [(); 2].map(|()| bench.request(BOB, "echo", |_| ()));
+        let (first, job) = (Request::id(&first), Request::id(&second));
+        bench.leave(says_so, vec![Wish::Extends(job, first)]);
+        bench.leave(BOB, vec![Wish::Submit(second)]);
+        bench.restart();
+        bench.pass(20 * SECOND);
+        assert_eq!(bench.worker.status().jobs, 1);
+        // The mirror drops both items, and the journal is compacted.
+        bench.pass(9 * DAY);
+        bench.restart();
+        admin.edit(&mut bench, |edit| edit.order(worker, Action::Cancel(first)));
+        admin.tell(&mut bench);
+        bench.command(Command::Resume { pause: None, task: None }).unwrap().unwrap();
+        bench.pass(20 * SECOND);
+        assert_eq!(bench.runs(job), runs);
+    }
 }
 
 #[test]

@@ -161,10 +161,19 @@ impl<D: Disk> Worker<D> {
                 pause.map_or(Ok(()), |id| self.pause_by_order(id, task))
             }
             Action::Resume(pause) => self.resume(pause).map(drop),
-            Action::Cancel(job) => match self.original(*job)? {
-                job if self.scheduler.get(&job).is_some() => self.cancel(job, BY_ORDER),
-                _ => Ok(()),
-            },
+            Action::Cancel(named) => {
+                let extensions = self.state.extensions.iter();
+                let later = extensions.filter_map(|(&(job, first), user)| {
+                    (first == *named && self.is_sent_by(job, user)).then_some(job)
+                });
+                for job in Vec::from_iter(later.chain([*named])) {
+                    let job = self.original(job)?;
+                    if self.scheduler.get(&job).is_some() {
+                        self.cancel(job, BY_ORDER)?;
+                    }
+                }
+                Ok(())
+            }
         }
     }
 }

@@ -264,8 +264,27 @@ impl<D: Disk> Worker<D> {
         self.fleet.member.iter_mut().for_each(Member::read_soon);
     }
 
+    /// By its own ID, or by that of a request that it extends, once it is known whose it is.
     pub(super) fn is_cancelled_by_fleet(&self, job: JobId) -> bool {
-        self.fleet.cancelled.contains(&job)
+        let all = self.state.extensions.range((job, JobId([0; 32]))..=(job, JobId([0xff; 32])));
+        let firsts =
+            all.filter(|(_, user)| self.is_sent_by(job, user)).map(|((_, first), _)| first);
+        firsts.chain([&job]).any(|it| self.fleet.cancelled.contains(it))
+    }
+
+    /// Nobody else may say what it extends.
+    fn is_sent_by(&self, job: JobId, user: &str) -> bool {
+        let grant = self.state.jobs.get(&job).and_then(|it| self.state.grants.get(&it.grant));
+        grant.is_some_and(|it| it.name == user)
+    }
+
+    /// The mirrors are about to drop this word, and an order for `first` may come later.
+    pub(super) fn note_extension(&mut self, user: Address, job: JobId, first: JobId) -> Result {
+        let is_new = !self.state.extensions.contains_key(&(job, first));
+        match self.state.grant_of(user).filter(|_| is_new && self.config.fleet.is_some()) {
+            Some(grant) => self.record(Record::Extends(job, first, grant.name.clone())),
+            None => Ok(()),
+        }
     }
 
     /// Whether a fleet that the worker has left may have its claim to the job's key, which it can

@@ -76,6 +76,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Released(..)
         | Record::Held(..)
         | Record::HeldKey(..)
+        | Record::Extends(..)
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
