@@ -5,8 +5,10 @@ bench/fleet.py target/release/sealrun [--people 150] [--workers 60]
 """
 
 import argparse
+import contextlib
 import json
 import os
+import random
 import socket
 import statistics
 import subprocess
@@ -17,6 +19,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 TASKS = "[tasks.hello]\ncommand = ['true']\n"
+# Below those that Linux gives out, so that no socket takes one while its node is down.
+UNGIVEN_PORTS = random.SystemRandom().sample(range(20_000, 30_000), 10_000)
 
 
 class Site:
@@ -58,8 +62,10 @@ def retry(action: Callable[[], str]) -> str:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
+    while True:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port := UNGIVEN_PORTS.pop()))
+            return port
 
 
 def start_relay(site: Site) -> str:

@@ -24,7 +24,11 @@ TASK = """#!/bin/sh
 # usage: task COUNTER TAG SECONDS BYTES EXIT
 echo "$2" >> "$1"
 echo $$ > "$1.$2.pid"
-sleep "$3"
+if [ "$3" = held ]; then
+  while [ -e "$1" ] && [ ! -e "$1.$2.go" ]; do sleep 0.05; done
+else
+  sleep "$3"
+fi
 if [ "$4" -gt 0 ]; then
   head -c "$4" /dev/urandom | tee "$SEALRUN_OUT/data.bin" | md5sum > "$1.$2.md5"
 fi
@@ -54,6 +58,19 @@ def until(check, what, seconds=30):
         time.sleep(0.05)
 
 
+def copy_live(*command, cwd=None):
+    """Runs `rsync` or `cp -aT` on a folder that is in use, and again if a file vanished under it."""
+
+    def is_copied():
+        env = os.environ | {"LC_ALL": "C"}
+        done = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True)
+        has_vanished = "vanished" in done.stderr or "No such file" in done.stderr
+        need(not done.returncode or has_vanished, f"{command[0]} exited {done.returncode}: {done.stderr}")
+        return not done.returncode
+
+    until(is_copied, " ".join(map(str, command)))
+
+
 def outrank_other_scripts():
     """For a script that times the product, and must not time its neighbours' use of the cores."""
     os.nice(-15)
@@ -70,6 +87,8 @@ def free_port():
     """Never one twice, since two clusters of a script would then join each other."""
     while True:
         with socket.socket() as probe, contextlib.suppress(OSError):
+            # A child that another thread is just starting keeps the probe open a little longer.
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             probe.bind(("127.0.0.1", port := UNGIVEN_PORTS.pop()))
             return port
 
@@ -313,6 +332,11 @@ params.exit = {{ type = "int", default = 0 }}"""
 
     def start_worker(self, name, env=None):
         self.spawn(name, "worker", "run", "--dir", self.folders.get(name, self.dir / name), env=env)
+
+    def let_end(self, *tags):
+        """A job with `seconds=held` runs until this is called, however long the set-up takes."""
+        for tag in tags:
+            Path(f"{self.counter}.{tag}.go").touch()
 
     def starts(self):
         return collections.Counter(self.counter.read_text().split())

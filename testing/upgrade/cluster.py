@@ -1,9 +1,11 @@
 """Three nodes and their workers on loopback, run by whichever program is installed at the moment."""
 
 import collections
+import contextlib
 import hashlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -13,6 +15,8 @@ from pathlib import Path
 from typing import Any
 
 PATIENCE_S = 180
+# Below those that Linux gives out, so that no socket takes one while its node is down.
+UNGIVEN_PORTS = random.SystemRandom().sample(range(20_000, 30_000), 10_000)
 
 # A job counts its start outside the worker, waits for any gate, and notes the hash of what it leaves.
 TASKS = """
@@ -55,10 +59,10 @@ def wait_until(what: str, is_so: Callable[[], object]) -> None:
 
 
 def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        port: int = probe.getsockname()[1]
-        return port
+    while True:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port := UNGIVEN_PORTS.pop()))
+            return port
 
 
 class Cluster:

@@ -18,6 +18,8 @@ from .disks import copy_folder
 from .site import CommandFailed, sealrun
 
 PATIENCE_SECONDS = 90
+# Below those that Linux gives out, so that no outgoing connection takes a dead node's port.
+_UNGIVEN_PORTS = random.SystemRandom().sample(range(10_000, 30_000), 20_000)
 
 
 @dataclass
@@ -116,15 +118,12 @@ def until(what: str, condition: Callable[[], bool], step: float = 0.2) -> None:
 
 
 def free_ports(count: int) -> list[int]:
-    """Below the ephemeral range, so that no outgoing connection takes a dead node's port."""
+    """Never one twice, since scenes run side by side, and a port looks free while its node is down."""
     ports: list[int] = []
-    for port in random.sample(range(10_000, 30_000), 100):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise CommandFailed("no free ports")
+    while len(ports) < count:
+        with socket.socket() as probe, suppress(OSError):
+            # A child that another thread is just starting keeps the probe open a little longer.
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            probe.bind(("127.0.0.1", port := _UNGIVEN_PORTS.pop()))
+            ports.append(port)
+    return ports

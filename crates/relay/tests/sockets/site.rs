@@ -6,13 +6,16 @@ use sealrun_link::{Lane, LinkConfig, LinkEvent};
 use sealrun_protocol::route::Route;
 use std::{
     fs,
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     path::PathBuf,
     process::{Child, Command, Stdio},
     time::Duration,
 };
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+};
 
 /// A private authority, and its certificate for 127.0.0.1.
 struct Pki(TempDir);
@@ -64,7 +67,11 @@ impl Server {
     /// In `flags`, `PORT` stands for its port, and `conf` is the file of `settings`.
     async fn start(program: &str, flags: &str, settings: impl Fn(u16) -> String) -> Self {
         let dir = TempDir::new().unwrap();
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        // It keeps other tests off the port. It never listens, so the server may bind too.
+        let reserved = TcpSocket::new_v4().unwrap();
+        reserved.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        reserved.set_reuseaddr(true).unwrap();
+        let port = reserved.local_addr().unwrap().port();
         fs::write(dir.path().join("conf"), settings(port)).unwrap();
         let child = Command::new(program)
             .env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()))
