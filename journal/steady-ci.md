@@ -30,3 +30,14 @@ ports now lie below those that Linux gives out. Two other failures were the prod
 
 F2 ran once at full size on 13c191dd's code, beside builds and two runs of CI. No replay caused a write, but it **failed** with "replays slowed jobs 1.63 times".
 It needs a run on a quiet machine.
+
+## Before 0.5.0
+
+| Test | Cause | Remedy |
+|---|---|---|
+| The scene `left_and_replayed` met "Address already in use". | Eight scenes share a process, and each drew ports by itself. A port looks free before its node starts and while it is down. | One pool gives each port once. The upgrade's test and the fleet's benchmark had the same gap, and the relay's tests now hold a proxy's port until it listens. `cluster up` takes distinct ports below those that Linux gives out. |
+| `a-synced-home-loses-an-open-clients-jobs` | `rsync` exits with 24 if an open client renames a file under it. | `copy_live` copies again. A logged run of 149 scripts that copy showed which sources a process had open. |
+| `a_job_whose_program_is_busy_is_not_called_running` | [The product's](bugs/a-retried-start-hides-why-it-waits.md). | |
+| 16 scripts kept a job queued behind one of 3 to 8 s. | A slow set-up lets the queued job start. Some also had not waited for the first job's start. | `seconds=held` runs until `let_end`. Mostly that comes while the worker is off, so nothing but the tested guard holds the queued job back. |
+
+`0000000*` matches an outbox's segments 1 to 9. A manifest's name matches it once in 2^28.

@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from rig import Rig, need, shell_task, until
+from rig import Rig, copy_live, need, shell_task, until
 
 CONTROL = bool(os.environ.get("CONTROL"))
 # A task's first step, its second, and its whole result.
@@ -28,7 +28,7 @@ def is_noticed(
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until((lab / "at0").exists, "the first step")
         time.sleep(1.5)
-        subprocess.run(["rsync", "-a", f"{jobs}/", old], check=True)
+        copy_live("rsync", "-a", f"{jobs}/", old)
         time.sleep(2)
         (lab / "go0").touch()
         until((lab / "at1").exists, "the second step")

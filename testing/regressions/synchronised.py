@@ -6,7 +6,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def rsync(source, target, *options):
-    subprocess.run(["rsync", "-au", *options, f"{source}/", target], check=True)
+    copy_live("rsync", "-au", *options, f"{source}/", target)
 
 
 def date_alike(laptop: Path, home: Path) -> None:

@@ -16,9 +16,9 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def synchronise(rig):
-    subprocess.run(["rsync", "-a", f"{rig.dir}/alice/", rig.dir / "laptop"], check=True)
+    copy_live("rsync", "-a", f"{rig.dir}/alice/", rig.dir / "laptop")
     rig.cli("run", "w", "spend", "tag=elsewhere", user="laptop")
-    subprocess.run(["rsync", "-a", f"{rig.dir}/laptop/", rig.dir / "alice"], check=True)
+    copy_live("rsync", "-a", f"{rig.dir}/laptop/", rig.dir / "alice")
 
 
 def attempt(submit, repeat):

@@ -22,7 +22,7 @@ def sheets(rig, *names, rows=1):
 
 
 def rsync(*args):
-    subprocess.run(["rsync", "-a", *map(str, args)], check=True)
+    copy_live("rsync", "-a", *map(str, args))
 
 
 def need_one_start_each(rig, count):

@@ -11,10 +11,11 @@ def case_a_left_cancel_lasts_as_long_as_its_job():
     rig.env = lambda user: plain_env(user) | clock
     with rig:
         rig.add_worker("w", rig.add_user())
-        rig.cli("submit", "w", "reagent", "tag=A", "seconds=3", "--key", "A")
+        rig.cli("submit", "w", "reagent", "tag=A", "seconds=held", "--key", "A")
         rig.cli("submit", "w", "reagent", "tag=B", "--key", "B")
         until(lambda: rig.starts()["A"], "the first job's start")
         stop(rig)
+        rig.let_end("A")
         time.sleep(4)
         cancel = rig.job("cancel", "w/B", "--leave")
         need(

@@ -8,10 +8,11 @@ def case_a_left_cancel_outlasts_a_rotation():
     with Rig(relays=3) as rig:
         small_fleet(rig)
         until(lambda: rig.cli("tasks", "seq", ok=False).returncode == 0, "the worker")
-        rig.cli("submit", "seq", "reagent", "tag=A", "seconds=5", "--key", "A")
+        rig.cli("submit", "seq", "reagent", "tag=A", "seconds=held", "--key", "A")
         rig.cli("submit", "seq", "reagent", "tag=B", "--key", "B")
         until(lambda: rig.starts()["A"], "the first job's start")
         rig.kill("seq")
+        rig.let_end("A")
         cancel = rig.job("cancel", "seq/B", "--leave")
         need(
             cancel["rc"] == 14 and cancel["cancel_left"] and not rig.starts()["B"],

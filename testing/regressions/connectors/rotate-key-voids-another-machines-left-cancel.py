@@ -10,10 +10,11 @@ def case_a_left_cancel_outlasts_a_rotation_elsewhere():
         small_fleet(rig)
         until(lambda: rig.cli("tasks", "seq", ok=False).returncode == 0, "the worker")
         subprocess.run(["cp", "-a", rig.dir / "alice", rig.dir / "laptop"], check=True)
-        rig.cli("submit", "seq", "reagent", "tag=A", "seconds=5", "--key", "A", user="laptop")
+        rig.cli("submit", "seq", "reagent", "tag=A", "seconds=held", "--key", "A", user="laptop")
         rig.cli("submit", "seq", "reagent", "tag=B", "--key", "B", user="laptop")
         until(lambda: rig.starts()["A"], "the first job's start")
         rig.kill("seq")
+        rig.let_end("A")
         cancel = rig.job("cancel", "seq/B", "--leave", user="laptop")
         need(cancel["cancel_left"] and not rig.starts()["B"], f"set-up: the cancel was not left: {cancel}")
         # Refusing to rotate is right too.

@@ -15,7 +15,7 @@ def case_a_copy_that_lacks_nothing_leaves_the_instrument_to_the_run():
         time.sleep(2)
         if TRIGGER:
             line.is_cut = True
-            subprocess.run(["cp", "-a", folder, folder := rig.dir / "copy"], check=True)
+            copy_live("cp", "-aT", folder, folder := rig.dir / "copy")
             # Another machine does not have the original's run folder.
             (folder / "run-folder").unlink(missing_ok=True)
             dial_directly(rig, folder)

@@ -15,10 +15,11 @@ def story(change):
         rig.cli("run", "w", "reagent", "tag=FC0", "--key", "FC0", user="laptop")
         if not CONTROL:
             change(rig)
-        rig.cli("submit", "w", "reagent", "tag=long", "seconds=4", "--key", "long", user="bob")
+        rig.cli("submit", "w", "reagent", "tag=long", "seconds=held", "--key", "long", user="bob")
         rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", user="bob")
         stop(rig)
         need(not rig.starts()["FC1"], "set-up: it started too soon")
+        rig.let_end("long")
         cancel = rig.job("cancel", "w/FC1", "--leave", user="laptop")
         need(cancel["rc"] == 14 and cancel["cancel_left"], f"set-up: {cancel}")
         start(rig)

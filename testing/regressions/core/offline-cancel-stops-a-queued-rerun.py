@@ -16,9 +16,10 @@ def case_a_queued_rerun_is_not_cancelled():
         time.sleep(3)
         second_machine(rig)
         rig.cli("worker", "forget-keys", "--dir", rig.folders["w"], "owner", "FC1")
-        rig.cli("submit", "w", "reagent", "tag=busy", "seconds=8", "--key", "BUSY", user="laptop")
+        rig.cli("submit", "w", "reagent", "tag=busy", "seconds=held", "--key", "BUSY", user="laptop")
         rig.cli("submit", "w", "reagent", "tag=second", "--key", "FC1", user="laptop")
         rig.cli("run", "w", "spend", "tag=other")
+        rig.let_end("busy")
         job = rig.job("wait", "w/FC1", "--wait", "30s", user="laptop")
         need(
             job["state"] == "succeeded",

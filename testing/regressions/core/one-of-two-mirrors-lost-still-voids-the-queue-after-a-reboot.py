@@ -19,13 +19,14 @@ def case_the_queue_outlasts_one_of_two_mirrors():
         mirrors("--use", own[0], "--use", own[1])
         rows = lambda: [row.split()[0] for row in mirrors().stdout.splitlines()[1:]]
         until(lambda: sorted(rows()) == sorted(own), "the move", 60)
-        rig.cli("submit", "w", "reagent", "tag=long", "seconds=5", "--key", "long")
+        rig.cli("submit", "w", "reagent", "tag=long", "seconds=held", "--key", "long")
         until(lambda: rig.starts()["long"], "the long job to start")
         rig.cli("worker", "pause", "--task", "spend", "--dir", rig.folders["w"])
         for key in "queued", "unwanted":
             rig.cli("submit", "w", "reagent", f"tag={key}", "--key", key)
         keyless = rig.job("submit", "w", "spend", "tag=keyless")["job"]
         rig.off("w"), rig.kill("m1"), rig.off("m0", reboot=TRIGGER)
+        rig.let_end("long")
         mirror("m0"), rig.start_worker("w")
         time.sleep(4)
         mirrors("--declare-dead", own[1]), mirrors("--use", own[0])

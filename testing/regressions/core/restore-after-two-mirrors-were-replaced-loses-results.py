@@ -41,7 +41,7 @@ def case_a_restored_worker_asks_the_journals_members_before_it_gives_up_a_result
             )
 
         def back_up():
-            subprocess.run(["cp", "-a", folder, rig.dir / "backup"], check=True)
+            copy_live("cp", "-aT", folder, rig.dir / "backup")
 
         rig.add_worker("w", rig.add_user(), tasks=QC, env=env)
         folder = rig.folders["w"]

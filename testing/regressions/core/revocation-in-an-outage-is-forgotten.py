@@ -11,15 +11,17 @@ def case_a_revoked_users_queued_job_never_starts():
         rig.add_worker("w", rig.add_user())
         folder = rig.folders["w"]
         rig.add_colleague("bob")
-        rig.cli("submit", "w", "reagent", "tag=long", "seconds=5", "--key", "long")
+        rig.cli("submit", "w", "reagent", "tag=long", "seconds=held", "--key", "long")
         rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", user="bob")
         rig.kill("relay0")
         if not CONTROL:  # In the control it has run since before the outage.
             stop(rig), rig.start_worker("w")
         time.sleep(2)
+        until(lambda: rig.cli("worker", "status", "--dir", folder, ok=False).stdout, "the worker")
         said = rig.cli("worker", "revoke", "--dir", folder, "bob", ok=False).stderr
         need("already obeys a revocation" in said, f"set-up: {said}")
         rig.cli("worker", "stop", "--dir", folder)
+        rig.let_end("long")
         rig.start_relay(0)
         start(rig)
         time.sleep(4)

@@ -12,11 +12,12 @@ def case_the_sheet_waits_for_the_worker():
         add_fleet_worker(rig, "seq", shell_task("qc", "true", "reads"))
         rig.cli("fleet", "status", "--wait", "60s"), invite(rig, "ada"), invite(rig, "bob")
         rig.cli("run", "seq", "spend", "tag=warm", user="bob")
-        rig.cli("submit", "seq", "reagent", "tag=first", "seconds=8", "--key", "first", user="bob")
+        rig.cli("submit", "seq", "reagent", "tag=first", "seconds=held", "--key", "first", user="bob")
+        until(lambda: rig.starts()["first"], "Bob's run")
         sheet = rig.sheet(["worker,task,key,tag", "seq,reagent,FC2,FC2", "seq,reagent,FC1,FC1"])
         rig.cli("batch", sheet, "--leave", user="ada")
         rig.cli("worker", "stop", "--dir", "seq"), rig.kill("seq")
-        expect_set_up(not rig.starts()["FC2"], "FC2 started before the stop")
+        rig.let_end("first")
 
         count = 150
         for row in range(count):

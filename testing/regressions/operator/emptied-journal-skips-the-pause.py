@@ -13,7 +13,7 @@ def story(harm):
         rig.cli("run", "w", "spend", "tag=warm")
         second_machine(rig)
         journal = rig.dir / "w/journal"
-        shutil.copytree(journal, rig.dir / "backup")
+        copy_live("cp", "-aT", journal, rig.dir / "backup")
         rig.cli(*FC1)
         rig.off("w", reboot=True)
         if CONTROL:

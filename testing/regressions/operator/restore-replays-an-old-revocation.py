@@ -11,7 +11,7 @@ def case_a_confirmed_grant_outlasts_a_restore():
         rig.add_colleague("bob")
         rig.cli("run", "w", "spend", "tag=warm")
         folder = rig.folders["w"]
-        back_up = lambda: subprocess.run(["cp", "-a", folder, rig.dir / "backup"], check=True)
+        back_up = lambda: copy_live("cp", "-aT", folder, rig.dir / "backup")
         if CONTROL:
             back_up()
         for index in range(3):

@@ -12,7 +12,7 @@ def case_an_accepted_job_starts_once():
     with Rig() as rig:
         rig.add_worker("w", rig.add_user(), slots=1)
         at = ("--dir", rig.dir / "w")
-        rig.cli("submit", "w", "spend", "tag=first", "seconds=4")
+        rig.cli("submit", "w", "spend", "tag=first", "seconds=held")
         until(lambda: rig.starts()["first"], "the first job")
         rig.cli("submit", "w", "spend", "tag=J", "--key", "J")
         names = ["w"] if CONTROL else ["w", "relay0"]
@@ -20,7 +20,7 @@ def case_an_accepted_job_starts_once():
             subprocess.run(
                 ["cp", "-a", rig.dir / name, rig.dir / f"{name}.backup"], stderr=subprocess.DEVNULL
             )
-        second_machine(rig)
+        rig.let_end("first"), second_machine(rig)
         before = rig.job("wait", "w/J")
         stop(rig), rig.kill("relay0")
         for name in names:

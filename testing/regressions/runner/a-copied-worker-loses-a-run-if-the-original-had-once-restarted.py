@@ -20,7 +20,7 @@ def move_during_the_runs(rig):
         rig.cli("submit", "w", "seq", "--key", key)
         until(lambda key=key: rig.starts()[key], "the run")
     stop(rig)
-    subprocess.run("mkdir new && cp -a w w.jobs new", shell=True, cwd=rig.dir, check=True)
+    (rig.dir / "new").mkdir(), copy_live("cp", "-a", "w", "w.jobs", "new", cwd=rig.dir)
     rig.folders["w"] = rig.dir / "new/w"
     start(rig)
     until(lambda: rig.job("status", "w/FC1")["state"] == "running", "the copy to take over")

@@ -16,7 +16,7 @@ def case_the_other_job_ends():
             (rig.lab / "FC1").touch()
             until(lambda: len(list(rig.dir.glob("w.jobs/work/*/*"))) == 1, "the reagent's end", 60)
             time.sleep(2)
-        subprocess.run(["cp", "-a", "w", "v"], cwd=rig.dir, check=True)
+        copy_live("cp", "-aT", "w", "v", cwd=rig.dir)
         rig.start_worker("v")
         until(lambda: "leading" in rig.cli("worker", "status", "--dir", "v", ok=False).stdout, "the copy")
         (rig.lab / "B").touch()

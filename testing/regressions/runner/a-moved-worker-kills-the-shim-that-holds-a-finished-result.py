@@ -29,7 +29,7 @@ def case_the_result_arrives():
             if os.environ.get("CONTROL") != "1":
                 os.kill(int(shim), signal.SIGTERM)
         stop(rig)
-        subprocess.run("mkdir new && cp -a disk/w disk/w.jobs new", shell=True, cwd=rig.dir, check=True)
+        (rig.dir / "new").mkdir(), copy_live("cp", "-a", "disk/w", "disk/w.jobs", "new", cwd=rig.dir)
         rig.folders["w"] = rig.dir / "new/w"
         start(rig)
         rig.job("wait", "w/FC1", "--wait", "3s")

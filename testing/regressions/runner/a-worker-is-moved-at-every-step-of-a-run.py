@@ -46,8 +46,7 @@ class Trial:
             subprocess.run(["mount", "-o", f"remount,size={size}", self.disk], check=True)
 
     def back_up(self):
-        backup = ["rsync", "-aS", "--delete", f"{self.rig.folders['w']}/", self.rig.lab / "backup"]
-        until(lambda: subprocess.run(backup, capture_output=True).returncode == 0, "a backup")
+        copy_live("rsync", "-aS", "--delete", f"{self.rig.folders['w']}/", self.rig.lab / "backup")
 
     def change(self, name):
         rig = self.rig

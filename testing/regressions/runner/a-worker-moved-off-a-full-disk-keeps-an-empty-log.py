@@ -27,7 +27,7 @@ def move_off_a_full_disk(rig):
     until(lambda: rig.starts()["end"], "the task's end")
     stop(rig)
     if os.environ.get("CONTROL") != "1":
-        subprocess.run("mkdir new && cp -a disk/w disk/w.jobs new", shell=True, cwd=rig.dir, check=True)
+        (rig.dir / "new").mkdir(), copy_live("cp", "-a", "disk/w", "disk/w.jobs", "new", cwd=rig.dir)
         rig.folders["w"] = rig.dir / "new/w"
     start(rig)
     return disk
