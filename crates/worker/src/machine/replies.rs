@@ -65,17 +65,28 @@ impl<D: Disk> Worker<D> {
     /// As [`Self::answer`], with the job's progress.
     pub(super) fn watch(&mut self, session: SessionId, job: JobId, wants_receipt: bool) {
         self.answer(session, job, wants_receipt);
-        if let Some(progress) = self.scheduler.progress(&job) {
-            let preview = self.preview(job);
-            self.sessions.send(session, WorkerMessage::Progress(job, progress, preview));
-            let last = || {
-                self.scheduler.get(&job).filter(|it| !it.has_begun)?.put_off_for.clone()?.explain()
-            };
-            let obstacle = || self.gate().obstacle(job).and_then(|it| it.explain()).or_else(last);
-            if let Some(reason) = self.explain_hold(job).or_else(obstacle) {
-                self.sessions.send(session, WorkerMessage::Waiting(job, reason));
-            }
+        for message in self.progress_report(job) {
+            self.sessions.send(session, message);
         }
+    }
+
+    pub(super) fn announce(&mut self, job: JobId) {
+        for message in self.progress_report(job) {
+            self.sessions.send_to_watchers(job, &message);
+        }
+    }
+
+    /// An unfinished job's progress, and why it waits. A client forgets the reason at each progress.
+    pub(super) fn progress_report(&self, job: JobId) -> Vec<WorkerMessage> {
+        let Some(progress) = self.scheduler.progress(&job) else { return Vec::new() };
+        let active = &self.scheduler[&job];
+        let reason = self
+            .explain_hold(job)
+            .or_else(|| self.gate().obstacle(job)?.explain())
+            .or_else(|| active.put_off_for.as_ref().filter(|_| !active.has_begun)?.explain());
+        let mut report = vec![WorkerMessage::Progress(job, progress, self.preview(job))];
+        report.extend(reason.map(|why| WorkerMessage::Waiting(job, why)));
+        report
     }
 
     /// One datagram for the session whose turn it is.

@@ -14,7 +14,6 @@ use crate::state::record::Record;
 use sealrun_protocol::{
     Hash, JobId,
     job::{Payload, State},
-    message::{Progress, WorkerMessage},
 };
 use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
@@ -46,8 +45,7 @@ impl<D: Disk> Worker<D> {
             self.narrow();
         }
         self.scheduler.note_announced(job);
-        let progress = self.scheduler.progress(&job).expect("it is unfinished");
-        self.sessions.send_to_watchers(job, &WorkerMessage::Progress(job, progress, None));
+        self.announce(job);
     }
 
     /// A launched job's program has begun. Once its command has exited, it waits for these others.
@@ -212,8 +210,9 @@ impl<D: Disk> Worker<D> {
     /// Takes back starts that are stuck behind long jobs, and tells watchers what is running.
     pub(super) fn watch_starts(&mut self) {
         for job in self.scheduler.watch_slots(self.commits.times(), self.now.tick) {
-            self.sessions
-                .tell_watchers_later(job, &WorkerMessage::Progress(job, Progress::Running, None));
+            for message in self.progress_report(job) {
+                self.sessions.tell_watchers_later(job, &message);
+            }
         }
     }
 

@@ -287,9 +287,4 @@ impl<D: Disk> Worker<D> {
     fn jobs_of(&self, name: &str) -> impl Iterator<Item = JobId> {
         self.scheduler.jobs().filter(move |(_, active)| active.user() == name).map(|(job, _)| job)
     }
-
-    fn announce(&mut self, job: JobId) {
-        let progress = self.scheduler.progress(&job).expect("it is unfinished");
-        self.sessions.send_to_watchers(job, &WorkerMessage::Progress(job, progress, None));
-    }
 }

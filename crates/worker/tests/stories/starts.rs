@@ -4,6 +4,7 @@ use crate::bench::*;
 use sealrun_protocol::{
     JobId,
     job::{Payload, State},
+    message::WorkerMessage,
     route::LinkEvent,
 };
 use sealrun_runner::{End, Finished, Remarks, SupervisorId};
@@ -159,6 +160,19 @@ fn a_cancelled_start_that_is_handed_back_after_a_restart_does_not_run() {
     bench.running.push(job);
     bench.finish_with(job, End::HandedBack, Default::default());
     assert_eq!((bench.running.len(), bench.ending(job)), (0, (State::Cancelled, Some(false))));
+}
+
+#[test]
+fn a_watcher_is_told_why_a_start_is_delayed() {
+    let mut bench = Bench::new();
+    let job = bench.start(OWNER, "echo");
+    bench.told.clear();
+    bench.worker.handle_delayed(job, Some("no more processes".into()));
+    bench.pass(Duration::from_secs(1));
+    let [WorkerMessage::Progress(..), WorkerMessage::Waiting(_, why)] = &bench.told[..] else {
+        panic!("{:?}", bench.told)
+    };
+    assert!(why.contains("no more processes"), "{why}");
 }
 
 #[test]

@@ -45,7 +45,6 @@ use sealrun_protocol::{
     codec,
     job::{Blob, Excerpt, Kept, Outcome, Part, Payload, State},
     limits::MAX_INLINE_BYTES,
-    message::{Progress, WorkerMessage},
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
@@ -101,9 +100,8 @@ impl<D: Disk> Worker<D> {
                 let packer = self.packer(job);
                 packer.is_tentative |= opened.has_unread;
                 packer.state = Packing::Sealing(Sealing::new(&blob, opened));
-                if let preview @ Some(_) = self.preview(job) {
-                    let progress = WorkerMessage::Progress(job, Progress::Storing, preview);
-                    self.sessions.send_to_watchers(job, &progress);
+                if self.preview(job).is_some() {
+                    self.announce(job);
                 }
                 self.go_on_sealing(job, |_| {});
             }
