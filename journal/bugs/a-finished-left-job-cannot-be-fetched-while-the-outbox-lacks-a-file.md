@@ -1,11 +1,13 @@
 # A finished left job cannot be fetched while the outbox lacks a file
 
-**Open.** Found by a model that tested the client's fixes.
+Found by a model that tested the client's fixes.
 
 **How it showed.** `fetch` and `wait` advised `repair`, without asking the worker. Nothing was lost.
 
-**Cause.** [Our check before sending](../the-check-before-sending.md) ends the whole call. It stays, because the old bug was a second run.
+**Cause.** [Our check before sending](../the-check-before-sending.md) ended the whole call.
 
-**Towards a fix.** None was tried. The call should hold the request back, and still watch the job.
+**Fix.** The call first asks about the job, and sends no request. It fails only if the job is still pending.
 
-**Test.** `testing/regressions/client/a-finished-left-job-cannot-be-fetched-while-the-outbox-lacks-a-file.py` is expected to fail.
+**Cost.** While the worker is silent, that error comes only after the usual patience.
+
+**Test.** `testing/regressions/client/a-finished-left-job-cannot-be-fetched-while-the-outbox-lacks-a-file.py`.

@@ -1,11 +1,12 @@
 # An earlier `--again` outranks a later cancel of the same key and work
 
-**Open.** Found by a model that tested the client's fixes.
+Found by a model that tested the client's fixes.
 
 **How it showed.** `resume` sent a laptop's pending reagent, although the desktop had cancelled its own request for it since.
 
-**Cause.** `Book::guarded_key` exempts a request with `--again` from every objection, however new.
+**Cause.** `Book::guarded_key` exempted a request with `--again` from every objection, however new.
 
-**Towards a fix.** None was tried. `KeyJobs::withdrawn` already orders the two by age.
+**Fix.** `--again` outranks only the cancels of earlier requests. Saying it once more makes a new request, if the same ledger will judge both.
+The order is by the machines' clocks.
 
-**Test.** `testing/regressions/client/an-earlier-again-outranks-a-later-cancel-of-its-twin.py` is expected to fail.
+**Test.** `testing/regressions/client/an-earlier-again-outranks-a-later-cancel-of-its-twin.py`.

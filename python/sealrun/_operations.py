@@ -225,6 +225,8 @@ def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
     resumes. Raises `NotYetKnown` if the job is not over. A name that Windows or macOS cannot hold
     is changed, with a `ResultWarning`.
     """
+    # The script may change its working folder during the call.
+    whole = Path(folder).absolute()
 
     def read(data: tuple[list[list[int]], list[tuple[list[int], str]]]) -> list[Path]:
         names, renamed = data
@@ -233,10 +235,11 @@ def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
         ]:
             message = f"this system cannot hold some names, so it saved {', '.join(changes)}"
             warnings.warn(message, ResultWarning, stacklevel=2)
-        paths = (Path(folder, os.fsdecode(bytes(name))) for name in names)
+        base = folder if os.path.abspath(folder) == os.path.abspath(whole) else whole
+        paths = (Path(base, os.fsdecode(bytes(name))) for name in names)
         return [path for path in paths if not path.is_dir()]
 
-    return One(self._native.fetch(_reference(job), folder), read)
+    return One(self._native.fetch(_reference(job), whole), read)
 
 
 def release(self: BaseClient, job: Reference) -> One[Job]:

@@ -6,7 +6,7 @@ use sealrun_client::{self as rust, Error, Home, Proof, Result};
 use sealrun_protocol::{JobId, job::Params, message::Stream};
 use serde::Serialize;
 use serde_json::json;
-use std::{io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
+use std::{env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::block_in_place,
@@ -344,7 +344,9 @@ impl TryFrom<Spec> for rust::Spec {
         let readers = readers
             .map(|names| names.into_iter().map(rust::Reader::try_from).collect::<Result<_, _>>());
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;
-        Ok(Self { worker, task, params, key, readers, ttl, again, leave, ..Self::default() })
+        // The script may move on before its files are read. With the dot, `.` is named as on the command line.
+        let dir = env::current_dir().ok().map(|dir| dir.join("."));
+        Ok(Self { worker, task, params, dir, key, readers, ttl, again, leave, ..Self::default() })
     }
 }
 

@@ -213,11 +213,18 @@ fn walk_error(error: walkdir::Error, root: &Path) -> Error {
 
 /// Tools go by a file's extension, so it keeps its name.
 fn own_name(path: &Path) -> String {
-    path.file_name().map_or("input".into(), |name| name.to_string_lossy().into())
+    last_name(path).map_or("input".into(), |name| name.to_string_lossy().into())
+}
+
+/// `.` has none, and gets none by being joined to a working folder that is written as `FOLDER/.`.
+fn last_name(path: &Path) -> Option<&std::ffi::OsStr> {
+    let text = path.to_string_lossy();
+    let parts = text.rsplit(std::path::is_separator).filter(|it| !it.is_empty());
+    path.file_name().filter(|_| parts.take(2).ne([".", "."]))
 }
 
 /// The folder in which `path` has its own name.
 fn origin(path: &Path) -> Option<PathBuf> {
-    path.file_name()?.to_str()?;
+    last_name(path)?.to_str()?;
     Path::new(".").join(path).parent()?.canonicalize().ok()
 }

@@ -20,6 +20,8 @@ def case_the_later_cancel_stands():
         rig.cli("run", "w", "reagent", "tag=last", "--key", "last")
         time.sleep(1)
         need(not rig.starts()["FC1"], "FC1 ran after its cancel")
+        rig.cli("run", *FC1[:-2], "--again", "--wait", "60s")
+        need(rig.starts()["FC1"] == 1, "a later --again did not run it once")
 
 
 main(globals())

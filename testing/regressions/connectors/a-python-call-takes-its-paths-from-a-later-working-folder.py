@@ -7,6 +7,7 @@ import sealrun
 from rig import *
 
 TASKS = shell_task("make", "echo made > f") + shell_task("cat", 'cat "$1"', "reads", "ref")
+TASKS += shell_task("list", 'cat "$1/reads"', "reads", "ref")
 
 
 def begun_in_a(rig, call):
@@ -41,6 +42,14 @@ def case_a_job_gets_the_input_that_its_call_named():
         params = {"reads": "reads", "ref": "sealrun://w/REF/f"}
         job = begun_in_a(rig, lambda client: client.run("w", "cat", params, key="A", timeout=30))
         need(job.stdout == "A", f"the wrong folder: job A {job.state} on the reads of {job.stdout}")
+
+
+def case_the_working_folder_is_named_as_on_the_command_line():
+    with Rig() as rig:
+        params = {"reads": ".", "ref": "sealrun://w/REF/f"}
+        job = begun_in_a(rig, lambda client: client.run("w", "list", params, key="A", timeout=30))
+        need(job.stdout == "A", f"the wrong folder: job A ran on the reads of {job.stdout}")
+        need(job.params["reads"] == "reads/input", f"it is named {job.params['reads']}")
 
 
 def case_a_result_is_saved_where_its_call_said():

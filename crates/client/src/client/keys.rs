@@ -17,9 +17,10 @@ impl Client {
     pub(super) async fn find_key(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
         let (was_spent, has_requests) =
             self.with_key(worker, key, |jobs| (jobs.was_spent(), jobs.has_requests())).await?;
-        let answer = match was_spent || has_requests {
-            true => self.ask_briefly_for_key(worker, key).await,
-            false => Some(self.ask(worker, ClientMessage::Find(key.into())).await?),
+        let answer = match (was_spent, has_requests) {
+            (true, _) => self.ask_for_spent_key(worker, key).await,
+            (false, true) => self.ask_briefly_for_key(worker, key).await,
+            (false, false) => Some(self.ask(worker, ClientMessage::Find(key.into())).await?),
         };
         let word = match answer {
             Some(WorkerMessage::Found(_, Some(job))) => {
@@ -120,6 +121,16 @@ impl Client {
             };
         }
         Ok(None)
+    }
+
+    /// It may have been freed for a later job, which a silent worker's mirrors can name.
+    async fn ask_for_spent_key(&self, worker: Address, key: &str) -> Option<WorkerMessage> {
+        let answer = self.ask_briefly_for_key(worker, key).await;
+        if answer.is_some() || self.state().core.is_absent(worker) {
+            return answer;
+        }
+        let is_over = self.state().core.seek_now(worker, vec![key.into()], Now::system())?;
+        self.patiently_unless(self.query(worker, ClientMessage::Find(key.into())), is_over).await
     }
 
     /// A sheet may name many keys, and must not wait out the same silence for each.

@@ -2,6 +2,7 @@
 
 use super::{Client, store::is_whole};
 use crate::{Error, Given, Job, JobState, Result};
+use futures_util::future::try_join_all;
 use sealrun_protocol::JobId;
 use std::{
     collections::{HashMap, HashSet},
@@ -137,16 +138,36 @@ impl Client {
         if jobs.is_empty() {
             return Ok(());
         }
-        self.look(move |it| {
-            jobs.into_iter().try_for_each(|job| it.recall(job).and_then(|()| it.check_pending(job)))
-        })
-        .await
+        let check = |jobs: Vec<JobId>| {
+            self.look(move |it| {
+                jobs.into_iter()
+                    .try_for_each(|job| it.recall(job).and_then(|()| it.check_pending(job)))
+            })
+        };
+        match check(jobs.clone()).await {
+            Err(Error::Incomplete(_)) => {}
+            checked => return checked,
+        }
+        // A request that its worker has accepted need not be sent.
+        try_join_all(jobs.iter().map(|job| self.ask_if_accepted(*job))).await?;
+        check(jobs).await
+    }
+
+    async fn ask_if_accepted(&self, id: JobId) -> Result<()> {
+        let worker = self.job(id).await?.worker_address;
+        let mut replies = self.subscribe(&[id], Goal::Reply).await?;
+        self.patiently_unless(replies.next(), |core| core.is_beyond_reach(worker)).await;
+        Ok(())
     }
 
     pub(super) async fn follow(&self, ids: &[JobId], goal: Goal) -> Result<Updates> {
         if goal.sends() {
             self.check_pending(ids).await?;
         }
+        self.subscribe(ids, goal).await
+    }
+
+    async fn subscribe(&self, ids: &[JobId], goal: Goal) -> Result<Updates> {
         let ((sender, changed), jobs) = (mpsc::unbounded_channel(), ids.to_vec());
         let remaining = ids.iter().map(|id| (*id, None)).collect();
         // Made first, so that dropping this call unsubscribes.

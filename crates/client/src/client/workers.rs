@@ -324,8 +324,22 @@ impl Client {
         worker: Address,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        self.briefly_unless(answer, |core| core.is_absent(worker) && !core.is_searching(worker))
-            .await
+        self.briefly_unless(answer, |core| core.is_beyond_reach(worker)).await
+    }
+
+    /// Gives up at once if no node can be had or the answer `is_hopeless`.
+    pub(super) async fn patiently_unless<T>(
+        &self,
+        answer: impl Future<Output = T>,
+        is_hopeless: impl Fn(&Core) -> bool,
+    ) -> Option<T> {
+        let gives_up =
+            self.on_link_news(|it| (it.core.is_cut_off() || is_hopeless(&it.core)).then_some(()));
+        tokio::select! {
+            biased;
+            answer = timeout(self.patience(), answer) => answer.ok(),
+            () = gives_up => None,
+        }
     }
 
     /// Gives up soon after the first dial has ended, which a slow name server can put off. Gives up at
@@ -335,16 +349,13 @@ impl Client {
         answer: impl Future<Output = T>,
         is_hopeless: impl Fn(&Core) -> bool,
     ) -> Option<T> {
-        let gives_up =
-            self.on_link_news(|it| (it.core.is_cut_off() || is_hopeless(&it.core)).then_some(()));
         let silence = async {
             self.on_link_news(|it| (!it.core.is_on_first_dial()).then_some(())).await;
             sleep(BRIEF_PATIENCE).await;
         };
         tokio::select! {
             biased;
-            answer = timeout(self.patience(), answer) => answer.ok(),
-            () = gives_up => None,
+            answer = self.patiently_unless(answer, is_hopeless) => answer,
             () = silence => None,
         }
     }

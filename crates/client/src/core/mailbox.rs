@@ -111,6 +111,11 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.mailbox.round.is_some())
     }
 
+    /// Whether the worker is absent, and its mirrors have no more to say.
+    pub fn is_beyond_reach(&self, worker: Address) -> bool {
+        self.is_absent(worker) && !self.is_searching(worker)
+    }
+
     /// If the worker is absent, looks on its mirrors for jobs that other machines gave these keys.
     /// The returned check says when that is over.
     pub fn seek_keys(
@@ -119,8 +124,19 @@ impl Core {
         mut keys: Vec<String>,
         now: Now,
     ) -> Option<impl Fn(&Self) -> bool + use<>> {
-        let mailbox = &mut self.peers.get_mut(&worker).filter(|peer| peer.absent)?.mailbox;
+        self.peers.get(&worker).filter(|peer| peer.absent)?;
         keys.retain(|key| self.book.keyed(worker, key).next().is_none());
+        self.seek_now(worker, keys, now)
+    }
+
+    /// Likewise for any keys, and for a worker that is only silent.
+    pub fn seek_now(
+        &mut self,
+        worker: Address,
+        mut keys: Vec<String>,
+        now: Now,
+    ) -> Option<impl Fn(&Self) -> bool + use<>> {
+        let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
         keys.first()?;
         let last_round = mailbox.rounds_ended + 1 + u64::from(mailbox.round.is_some());
         mailbox.keys.append(&mut keys);
@@ -213,6 +229,7 @@ impl Core {
         let (peer, started_ms) = (self.peers.get(&worker)?, self.started_ms.unwrap_or(u64::MAX));
         let silence = peer.silent_since().map_or(Duration::ZERO, |at| now.tick.saturating_sub(at));
         let is_doubted = match peer.heard_at {
+            _ if !peer.absent && !peer.mailbox.keys.is_empty() => true,
             None => peer.absent || silence >= FIRST_SILENCE,
             Some(_) => peer.absent && (peer.is_asked || silence >= RECONNECTING),
         };

@@ -22,12 +22,15 @@ impl Book {
         self.job(job).is_some_and(Entry::may_repeat)
     }
 
-    /// Its key, unless its user has said that it is meant whatever else has that key.
+    /// The key of a pending request.
     pub fn guarded_key(&self, job: JobId) -> Option<&str> {
-        self.job(job).filter(|it| it.may_repeat() && !it.again)?.key.as_deref()
+        self.job(job).filter(|it| it.may_repeat())?.key.as_deref()
     }
 
     fn rival_elsewhere(&self, own: &Entry, key: &str) -> Option<Objection> {
+        if own.again {
+            return None;
+        }
         let fleet_of = |it: &Entry| self.worker(it.worker)?.card.as_ref()?.fleet;
         let is_marked = |it: &Entry| {
             it.needed_key() || it.task().is_some_and(|task| self.requires_key(it.worker, task))
@@ -50,6 +53,7 @@ impl Core {
     pub fn objection(&self, job: JobId) -> Option<Objection> {
         let (own, key) = self.book.job(job).zip(self.book.guarded_key(job))?;
         let cancelled = || self.cancelled_twin(&own.request.as_ref()?.0).map(Objection::Cancelled);
+        // `again` outranks only the cancels of earlier requests.
         self.book.rival_elsewhere(own, key).or_else(cancelled)
     }
 

@@ -214,9 +214,15 @@ impl Core {
                 };
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
-                    let is_followed =
-                        (ends_early || self.is_stuck(*job) || self.is_late_repeat(*job))
-                            && self.may_follow(*job);
+                    // Only a newer request outranks a cancelled twin.
+                    let is_outranked = again
+                        && self.book.is_pending(*job)
+                        && self.cancelled_twin(&request).is_some();
+                    let is_followed = (ends_early
+                        || is_outranked
+                        || self.is_stuck(*job)
+                        || self.is_late_repeat(*job))
+                        && self.may_follow(*job);
                     // The worker judges a cancel by its date, so each command makes its own.
                     let is_outdated = request.action == Action::CancelKey || self.is_outdated(*job);
                     !(is_followed || again && is_outdated)

@@ -16,7 +16,11 @@ use sealrun_protocol::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
     Pending,
-    /// It was cancelled, or its worker may have run it.
+    /// Nothing says that it has started.
+    Cancelled,
+    /// It runs whether or not it is sent again.
+    Left,
+    /// Its worker may have run it.
     Decided,
 }
 
@@ -24,8 +28,13 @@ impl Book {
     /// `None` if the intent would get a new request.
     pub fn reach(&self, intent: Hash) -> Option<Reach> {
         let reach = |(_, entry): (JobId, &Entry)| match entry.may_repeat() {
+            true if entry.left => Some(Reach::Left),
             true => Some(Reach::Pending),
-            false => (entry.cancel || !entry.is_turned_away()).then_some(Reach::Decided),
+            false if entry.is_turned_away() => entry.cancel.then_some(Reach::Cancelled),
+            false if entry.never_started() || entry.is_open() && entry.receipt.is_none() => {
+                Some(Reach::Cancelled)
+            }
+            false => Some(Reach::Decided),
         };
         self.tagged(intent).filter_map(reach).max()
     }

@@ -3,7 +3,7 @@
 use crate::pair::{Pair, ended};
 use sealrun_client::{
     Given, JobState, PlanError,
-    core::{Draft, Fact, Record},
+    core::{Draft, Fact, Objection, Record},
 };
 use sealrun_protocol::{
     Epoch, Hash,
@@ -185,4 +185,22 @@ fn other_work_is_not_left_behind_a_request_that_will_take_its_key() {
     }
     pair.now.wall_ms += 2 * 3_600_000;
     pair.submit(vec![right]).expect("the first has expired");
+}
+
+#[test]
+fn again_outranks_only_the_cancels_of_earlier_requests() {
+    let mut pair = Pair::new(10);
+    pair.busy = true;
+    let again = Draft { again: true, ..keyed(&pair, 0) };
+    let elsewhere = pair.core.plan(vec![again.clone()], pair.now).unwrap();
+    pair.run(1);
+    let twin = pair.submit(vec![keyed(&pair, 0)]).unwrap()[0];
+    pair.run(1);
+    pair.say(twin, Verdict::Refused(Reason::Expired, String::new()));
+    pair.run(1);
+    pair.commit(vec![Record::Job(twin, Fact::Cancel)]);
+    pair.commit(elsewhere.records);
+    assert_eq!(pair.core.objection(elsewhere.jobs[0]), Some(Objection::Cancelled(twin)));
+    let later = pair.submit(vec![again]).unwrap()[0];
+    assert_eq!(pair.core.objection(later), None);
 }
