@@ -41,3 +41,7 @@ It needs a run on a quiet machine.
 | 16 scripts kept a job queued behind one of 3 to 8 s. | A slow set-up lets the queued job start. Some also had not waited for the first job's start. | `seconds=held` runs until `let_end`. Mostly that comes while the worker is off, so nothing but the tested guard holds the queued job back. |
 
 `0000000*` matches an outbox's segments 1 to 9. A manifest's name matches it once in 2^28.
+
+`holders_with_most_of_a_result_are_waited_for_through_a_stall` failed once when a change had moved its seeds' paths. The simulated world changes 4% of
+outputs, and those are sealed again as a new blob, for any mirror. 11 of 200 cases failed with that on, and none with it off, as it is in the next story.
+It now has two more seeds.

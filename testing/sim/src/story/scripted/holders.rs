@@ -127,13 +127,15 @@ fn a_holder_that_was_rolled_back_is_mended_with_its_journal() -> Result<(), Viol
 
 #[test]
 fn holders_with_most_of_a_result_are_waited_for_through_a_stall() -> Result<(), Violation> {
-    for (seed, restarts) in (0..2).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for (seed, restarts) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut story = Story::settled(seed)?;
         let slots = |story: &Story, node: usize| {
             story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64
         };
         let before = [0, 1, 2].map(|node| slots(&story, node));
         let gained = |story: &Story, node: usize| slots(story, node).saturating_sub(before[node]);
+        // Output that is changed would be sealed again, as a blob that no mirror has begun.
+        story.world.tampering_percent = 0;
         story.send_job_of(200);
         story.step_until(|story| (0..3).filter(|&node| gained(story, node) > 120).count() == 2)?;
         let mut nodes = [0, 1, 2];
