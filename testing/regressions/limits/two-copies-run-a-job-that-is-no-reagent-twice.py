@@ -1,20 +1,20 @@
-"""A worker is cut off, and its copy runs a keyed job whose task has no `require_key`. Both nodes that know of that
+"""A worker is cut off, and its copy runs a job without a key from their queue. Both nodes that know of that
 lose their disks, and the original returns. CONTROL=1 spares one."""
 
 from sites import *
-
-JOB = ("spend", *FC1[1:])
 
 
 def case_an_original_does_not_run_its_copys_job_again():
     with Rig(relays=3) as rig:
         line = worker_behind_a_line(rig)
-        second_machine(rig)
+        rig.cli("worker", "pause", "--dir", "w")
+        job = rig.job("submit", "w", "spend", "tag=FC1", "--wait", "60s")["job"]
         time.sleep(2)
         line.is_cut = True
         rig.kill("relay2")
         start_a_copy(rig)
-        rig.cli("run", "w", *JOB)
+        rig.cli("worker", "resume", "--dir", "copy")
+        rig.cli("wait", job, "--wait", "60s")
         for name in ("copy", "relay0", "relay1"):
             rig.kill(name)
         for index in range(1 if os.environ.get("CONTROL") else 2):
@@ -22,7 +22,10 @@ def case_an_original_does_not_run_its_copys_job_again():
         for index in range(3):
             rig.start_relay(index)
         line.is_cut = False
-        rig.cli("run", "w", *JOB, user="laptop", ok=False)
+        rig.cli("worker", "resume", "--dir", "w", ok=False)
+        rig.cli(
+            "run", "w", "spend", "tag=later", "--wait", "5s" if os.environ.get("CONTROL") else "90s", ok=False
+        )
         started_once(rig)
 
 

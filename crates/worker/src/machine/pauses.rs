@@ -67,9 +67,7 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         let pause = Pause { after_gap: self.open_gap(), ..self.new_pause(None, None) };
-        let which =
-            if pause.covers_every_key() { "jobs with a key" } else { "tasks with require_key" };
-        tracing::warn!("{which} wait for {}", reason(&pause));
+        tracing::warn!("jobs with a key wait for {}", reason(&pause));
         self.record_pause(pause)?;
         self.doubt_books()?;
         // In this order, every log has the gap or its pause.

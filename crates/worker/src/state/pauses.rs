@@ -21,7 +21,7 @@ pub struct Pause {
     pub job: Option<JobId>,
     #[n(3)]
     pub since_ms: u64,
-    /// The journal may have lost spent keys, so it covers the tasks that require one.
+    /// The journal may have lost spent keys, so it covers every job that has one.
     #[n(4)]
     pub after_gap: Option<Gap>,
 }
@@ -29,11 +29,6 @@ pub struct Pause {
 impl Pause {
     pub fn is_after_gap(&self) -> bool {
         self.after_gap.is_some()
-    }
-
-    /// Whether it also covers the keyed jobs of other tasks.
-    pub fn covers_every_key(&self) -> bool {
-        self.after_gap >= Some(Gap::Own)
     }
 }
 

@@ -215,10 +215,7 @@ impl<D: Disk> Gate<'_, D> {
         let state = &self.worker.state;
         let may_have_run = || self.worker.scheduler[&job].is_from_last_epoch;
         let has_key = || state.jobs[&job].key_scope.is_some();
-        let pause = state
-            .pauses
-            .after_gap()
-            .filter(|it| may_have_run() || it.covers_every_key() && has_key());
+        let pause = state.pauses.after_gap().filter(|_| may_have_run() || has_key());
         let changed = self.worker.awaits_force(job).map(Obstacle::TaskChanged);
         changed
             .or_else(|| pause.map(Obstacle::paused))

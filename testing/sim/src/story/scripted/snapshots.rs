@@ -80,7 +80,7 @@ fn a_worker_that_outlives_its_mirrors_waits_for_its_owner() -> Result<(), Violat
         story.world.epoch_may_change = true;
         how.into_iter().for_each(|how| story.world.stop(WORKER, how));
         (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
-        assert_eq!(story.awaits_its_owner()?, [true, how == Some(Stop::PowerLoss)]);
+        assert_eq!(story.awaits_its_owner()?, [true; 2]);
     }
     Ok(())
 }
@@ -245,7 +245,7 @@ fn a_worker_sees_that_rebooted_mirrors_lack_what_they_confirmed() -> Result<(), 
         (0..2).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
         story.world.nodes[1].deaf_until = story.world.now + gap;
         story.world.run_for(gap)?;
-        assert_eq!(story.awaits_its_owner()?, [true, false]);
+        assert_eq!(story.awaits_its_owner()?, [true; 2]);
     }
     Ok(())
 }
