@@ -3,8 +3,10 @@
 use sealrun_protocol::{
     Address, Identity,
     handover::{
-        Ballot, Chain, Consent, Fill, Handover, Offer, Promise, Receipt, Reply, Request, Set, SetId,
+        Ballot, Chain, Consent, Fill, Handover, Offer, Promise, Receipt, Reply, Request, Set,
+        SetId, Tenure,
     },
+    mirror::Position,
     policy::Seat,
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -144,6 +146,14 @@ impl Round {
         }
     }
 
+    /// Whether a voter now lacks the seal or the entries that it promised. No fill could then end.
+    pub fn has_gone_back(&self, voter: Address, tenure: Option<Tenure>, last: Position) -> bool {
+        let sealed = (self.plan.chain.newest().id, Some(self.ballot));
+        self.promises.get(&voter).is_some_and(|promise| {
+            tenure.is_none_or(|it| (it.set, it.sealed) < sealed) || last < promise.holding.last
+        })
+    }
+
     /// Follows [`Progress::Sealed`].
     pub fn fill(&mut self, fill: Fill) {
         debug_assert!(matches!(self.progress(), Progress::Sealed(_)));
@@ -211,7 +221,8 @@ impl Round {
         }
     }
 
-    fn fail(&mut self, seen: Ballot) {
+    /// `seen` is the highest ballot that is known.
+    pub fn fail(&mut self, seen: Ballot) {
         if !matches!(self.progress(), Progress::Decided(_)) {
             self.failure = self.failure.max(Some(seen.max(self.ballot)));
         }

@@ -50,6 +50,15 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
 }
 
 #[test]
+fn seeds_that_once_left_a_set_sealed_for_good() {
+    let with_full_mirrors = [20001447, 20001967, 20004967];
+    let with_a_voter_that_went_back = [20007766, 20008922, 20010645, 20012706, 20014776];
+    for seed in with_full_mirrors.into_iter().chain(with_a_voter_that_went_back) {
+        run(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 100..103 {
         assert_eq!(run(seed), run(seed));

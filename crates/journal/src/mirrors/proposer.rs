@@ -100,7 +100,16 @@ impl Proposer {
         if peers.clock.reached(self.overdue_at) {
             self.overdue_at = peers.clock.now() + VOTER_PATIENCE;
             let voters = &round.plan().voters;
+            let has_gone_back = |&voter: &Address| {
+                peers.state(voter).is_some_and(|it| round.has_gone_back(voter, it.tenure, it.last))
+            };
             match round.progress() {
+                Progress::Filling
+                    if let Some(voter) = voters.iter().copied().find(has_gone_back) =>
+                {
+                    self.balkers = [voter].into();
+                    round.fail(round.ballot());
+                }
                 // One voter's log may be false, or more than the others have room for.
                 Progress::Filling if !voters.is_empty() => {
                     self.balkers = [voters[peers.rng.below(voters.len() as u64) as usize]].into();

@@ -18,6 +18,10 @@ use sealrun_protocol::{
 };
 use sealrun_storage::Disk;
 
+/// What the worker wrote just before the seal may go where a deletion may. Nobody could free any room
+/// while the set stayed sealed.
+const MAX_TAIL_BYTES: u64 = 64 << 10;
+
 pub struct Steps {
     pub goal: Goal,
     pub progress: Progress,
@@ -97,8 +101,13 @@ impl Steps {
     pub fn handle<D: Disk>(&mut self, tell: Tell, shelves: &mut Shelves<D>) -> Result<(), Error> {
         let worker = self.worker.address();
         let take = |tried: u32, asked: usize| ..(tried as usize).clamp(1, asked);
+        let is_sealed = self.goal.ballot.is_some();
+        let mut has_room = |bytes| -> Result<bool, Error> {
+            let is_tail = is_sealed && bytes <= MAX_TAIL_BYTES;
+            Ok(bytes <= shelves.room || is_tail && shelves.store.overdraw(&worker, bytes)?)
+        };
         match (&mut self.step, tell) {
-            (_, Tell::Parcels(_, data)) if data.len() as u64 > shelves.room => {
+            (_, Tell::Parcels(_, data)) if !has_room(data.len() as u64)? => {
                 self.progress = Progress::Failed;
             }
             (Step::Extent, Tell::Extent(extent)) => {
