@@ -1,6 +1,6 @@
 # After a relay's first token, nearly empty mirrors say that they "have too little room" for any job that is left for a worker that is off
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/operator/no-job-can-be-left-for-a-worker-that-was-off-at-the-first-token.py` shows it.
+Found by a model that tested the real programs. `testing/regressions/operator/no-job-can-be-left-for-a-worker-that-was-off-at-the-first-token.py` shows it.
 
 **What a user does.** The host of a relay without tokens makes one, as step 3 of the upgrade says for a node behind a tunnel. A user saves it, and leaves a job for a worker that has been off since before.
 
@@ -13,4 +13,7 @@ The job stays pending, so the harm is small. A cancel can still be left.
 
 **The same mistake elsewhere.** It was also seen once after each node's `accounts` was deleted, which crates/relay/src/store.rs says "can be thrown away".
 
-**A lead for the fix.** For a worker whose journal the mirror already has, charge a left job to its sender's institute. At least give the true reason.
+**Fix.** The audit treats such a worker as over a quota, and that is what refused the item. A request without large inputs now goes by
+the mirror's own limits unless the worker's institute has a `--storage`. Its user has logged in, and left requests have their own quota.
+
+**What is left.** Large inputs need an account to charge, and still get that answer until the worker has logged in.

@@ -91,6 +91,8 @@ pub struct Mirror<D> {
     maintenance_at: Duration,
     clean_at: Option<Duration>,
     reread_at: Duration,
+    /// The worker whose newcomers were last told of a seal, and when.
+    warned: Option<(Address, Duration)>,
     follow_up_at: Option<Duration>,
 }
 
@@ -133,6 +135,7 @@ impl<D: Disk> Mirror<D> {
             maintenance_at: now.tick + settings.maintenance_interval,
             clean_at: None,
             reread_at: now.tick,
+            warned: None,
             follow_up_at: None,
             store,
             settings,

@@ -98,9 +98,12 @@ impl Space {
 
     /// Whether a worker should accept no new work.
     pub fn is_short<D: Disk>(&self, store: &Store<D>, address: &Address) -> bool {
-        self.is_disk_short(store)
-            || bytes_of(store, address) >= self.settings.quota_bytes
-            || self.over_quota.contains_key(address)
+        self.is_short_by_own_limits(store, address) || self.over_quota.contains_key(address)
+    }
+
+    /// The same, whatever the host says of its institute.
+    pub fn is_short_by_own_limits<D: Disk>(&self, store: &Store<D>, address: &Address) -> bool {
+        self.is_disk_short(store) || bytes_of(store, address) >= self.settings.quota_bytes
     }
 
     pub fn is_disk_short<D: Disk>(&self, store: &Store<D>) -> bool {

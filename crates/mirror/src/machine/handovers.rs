@@ -19,6 +19,9 @@ use std::time::Duration;
 /// The logs that one step looks at.
 const CASES: usize = 32;
 
+/// One warning serves a burst of items. A user's next try comes later, and repeats one that was lost.
+const WARNING_PAUSE: Duration = Duration::from_millis(250);
+
 impl<D: Disk> Mirror<D> {
     /// A lab runs it, so it is none of the relay's mirrors, whatever the relay lists.
     pub fn set_labs_own(&mut self) {
@@ -96,7 +99,11 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// Passes the seal on to the newcomers, which take left items only once they know of it.
-    pub(super) fn warn_newcomers(&mut self, worker: Address) {
+    pub(super) fn warn_newcomers(&mut self, worker: Address, now: Now) {
+        if self.warned.is_some_and(|(last, at)| last == worker && now.tick < at + WARNING_PAUSE) {
+            return;
+        }
+        self.warned = Some((worker, now.tick));
         let Some(acceptor) = self.store.acceptor(&worker).cloned() else { return };
         let (chain, Some(ballot)) = (acceptor.chain(), acceptor.tenure().sealed) else { return };
         for target in acceptor.proposed().unwrap_or_default() {

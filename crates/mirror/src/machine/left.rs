@@ -45,7 +45,7 @@ impl<D: Disk> Mirror<D> {
         if kept_for.is_some() {
             // A client of an earlier release would overlook the condition.
             answer = Answer::Elsewhere;
-            self.warn_newcomers(worker);
+            self.warn_newcomers(worker, now);
         }
         let word = Word { worker, item: id, answer, version, members, set, kept_for };
         let word = word.sign(&self.identity);
@@ -140,13 +140,17 @@ impl<D: Disk> Mirror<D> {
     /// The limit that a user's new item would exceed.
     fn limit_for(&self, item: &Item, now: Now) -> Option<Limit> {
         let worker = item.cover.worker;
+        let (quota, room) = (self.settings.left, self.gate.room(worker));
+        // A worker that has been off since the first token has no institute, and so may not grow. Its
+        // users have logged in, and their requests have a quota of their own.
+        let needs_no_account = room == u64::MAX && item.cover.blobs.is_empty();
         let is_short = |log| match item.cover.cancels {
             true => self.space.room_for(&self.store, &log) < Some(codec::encoded_len(item) as u64),
+            false if needs_no_account => self.space.is_short_by_own_limits(&self.store, &log),
             false => self.space.is_short(&self.store, &log),
         };
         let spare_bytes = self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick));
         let short = [worker, Left::log_of(worker)].into_iter().any(is_short).then_some(Limit::Room);
-        let (quota, room) = (self.settings.left, self.gate.room(worker));
         self.left.obstacle(item, quota, spare_bytes, room).or(short)
     }
 }

@@ -46,16 +46,22 @@ struct Sent {
     data: Bytes,
     step: Step,
     jobs: Vec<JobId>,
-    /// Each with the set in which it was given, and the version of that mirror's policy.
-    answers: BTreeMap<Address, (Option<SetId>, Answer, Version)>,
-    /// For each that has kept it amid a handover, the further sets whose majorities must have it.
-    conditions: BTreeMap<Address, Vec<Vec<Address>>>,
+    answers: BTreeMap<Address, Heard>,
     /// In this try.
     asked: BTreeSet<Address>,
     tries: u32,
     retry_at: Duration,
     /// It is due, and waits for the outbox to be read.
     is_held: bool,
+}
+
+struct Heard {
+    set: Option<SetId>,
+    answer: Answer,
+    /// Of that mirror's policy.
+    version: Version,
+    /// If it has kept the item amid a handover, the sets whose majorities must have it too.
+    further: Vec<Vec<Address>>,
 }
 
 impl Members {
@@ -98,19 +104,8 @@ impl Items {
 
     pub fn add(&mut self, item: &Item, step: Step, jobs: Vec<JobId>) {
         let (id, data) = (item.id(), codec::encode(item).into());
-        let (answers, conditions, asked, tries, retry_at, is_held) = Default::default();
-        self.0.push(Sent {
-            id,
-            data,
-            step,
-            jobs,
-            answers,
-            conditions,
-            asked,
-            tries,
-            retry_at,
-            is_held,
-        });
+        let (answers, asked, tries, retry_at, is_held) = Default::default();
+        self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at, is_held });
     }
 
     /// Stops sending the items that hold this job's request. Returns all their jobs.
@@ -122,12 +117,11 @@ impl Items {
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
         if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
             let answer = if word.kept_for.is_some() { Answer::Kept } else { word.answer };
-            let new = (word.set, answer, word.version);
-            let rank = |&(set, answer, _): &_| (set, answer == Answer::Kept);
-            let known = sent.answers.entry(mirror.address()).or_insert(new);
-            if rank(&new) >= rank(known) {
-                *known = new;
-                sent.conditions.insert(mirror.address(), word.kept_for.clone().unwrap_or_default());
+            let further = word.kept_for.clone().unwrap_or_default();
+            let new = Heard { set: word.set, answer, version: word.version, further };
+            let rank = |it: &Heard| (it.set, it.answer == Answer::Kept);
+            if sent.answers.get(&mirror.address()).is_none_or(|known| rank(&new) >= rank(known)) {
+                sent.answers.insert(mirror.address(), new);
             }
         }
     }
@@ -190,9 +184,10 @@ impl Sent {
     /// A handover passes on only what a majority of one set has kept.
     fn is_kept_by(&self, mirror: &Address, members: &Members) -> bool {
         let has_it = |mirror: &Address| {
-            self.answers.get(mirror).is_some_and(|it| (it.0, it.1) == (members.set, Answer::Kept))
+            let heard = self.answers.get(mirror);
+            heard.is_some_and(|it| it.set == members.set && it.answer == Answer::Kept)
         };
-        let mut further = self.conditions.get(mirror).into_iter().flatten();
+        let mut further = self.answers.get(mirror).into_iter().flat_map(|it| &it.further);
         has_it(mirror) && further.all(|set| has_majority(set, has_it))
     }
 
@@ -203,10 +198,10 @@ impl Sent {
         if members.sets.is_empty() && !self.answers.is_empty() && self.tries >= TRIES {
             return Some(Err(NotLeft::NoPolicy));
         }
-        let refusal = |mirror: &Address| match self.answers.get(mirror)?.1 {
+        let refusal = |mirror: &Address| match self.answers.get(mirror)?.answer {
             Answer::Full(limit) => Some(NotLeft::Full(limit)),
             // Its policy is known to be out of date.
-            _ if self.answers[mirror].2 < members.version => None,
+            _ if self.answers[mirror].version < members.version => None,
             Answer::NotListed => Some(NotLeft::NotListed),
             Answer::OtherEpoch => Some(NotLeft::OtherEpoch),
             Answer::OtherGrant => Some(NotLeft::OtherGrant),

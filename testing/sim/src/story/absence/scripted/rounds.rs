@@ -174,6 +174,27 @@ fn a_job_can_be_left_if_any_member_dies_at_any_step_of_a_handover() -> Told {
     Ok(())
 }
 
+/// As a worker's seal does not, and a mirror's of an earlier release.
+#[test]
+fn no_job_is_left_under_a_seal_that_names_no_next_set() -> Told {
+    let (mut it, members @ [a, ..]) = Absence::settled(0, 3)?;
+    let world = it.world();
+    world.switch_off(WORKER);
+    let chain = world.chain(a).expect("it is a member").clone();
+    let seal = Ask::Request(Request::Seal(chain, Ballot::above(None, 0)), Default::default());
+    let message = Message::ask(world.worker.address(), 0, seal);
+    members.into_iter().for_each(|to| world.forge(a, to, message.clone()));
+    it.run_for(SECOND)?;
+    let draft = it.reagent_to_leave();
+    let job = it.world().submit(OWNER, vec![draft])[0];
+    let is_left = |it: &Absence| it.entry(job).is_some_and(|entry| entry.left);
+    let sealed = it.set();
+    it.wait(|it| (!is_left(it)).then(|| "the job is never left".into()))?;
+    require(it.set() > sealed, Promise::Custody, "a sealed set has confirmed a left job")?;
+    it.estate.left.push(job);
+    it.finish()
+}
+
 #[test]
 fn a_sealed_set_takes_no_left_job_without_most_of_the_next_one() -> Told {
     let (mut it, members @ [a, b, c]) = Absence::settled(0, 5)?;
