@@ -45,3 +45,10 @@ It needs a run on a quiet machine.
 `holders_with_most_of_a_result_are_waited_for_through_a_stall` failed once when a change had moved its seeds' paths. The simulated world changes 4% of
 outputs, and those are sealed again as a new blob, for any mirror. 11 of 200 cases failed with that on, and none with it off, as it is in the next story.
 It now has two more seeds.
+
+The outside load's seed 203513 ran again on 3efddaa5, beside builds, at loads of 60 to 87 on 32 cores. It **failed** rule 94, "no stall", 105 times, and no other rule.
+In the ten cases that the report prints, commands of the two busy homes took 10 to 15 s, some at the home's lock. Nothing froze: in each second of that time, over 20 commands ended.
+So we take it for a queue that grew under overload. The lock was not timed.
+
+`rot_in_every_copy_is_repaired_from_the_others` passed 400 of 400 runs on a busy machine. `rsync-with-delete-runs-a-keyless-row-again` passed in 2 of 8 runs,
+probably because `-u` keeps the segment's spare copy if a second has ended meanwhile. Without `-u` it failed in all 8.
