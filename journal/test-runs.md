@@ -376,6 +376,7 @@ worker's time had passed.** Two repeats with more logging, whose random choices 
 
 So it is no regression. It fits [the rule](../docs/spec/protocol.md) that a jump which is taken back, and which the mirrors never showed, does not count against a deadline.
 We did not trace each request. The check judges by the worker's time, so it and that rule disagree, and neither was changed.
+[A later check](bugs/expired-requests-seem-to-run-after-a-clock-takes-back-a-jump.md) judges by true time.
 
 ### What these records do not cover
 

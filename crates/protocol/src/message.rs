@@ -90,6 +90,10 @@ pub enum ClientMessage {
     /// [`WorkerMessage::Released`].
     #[n(24)]
     Release(#[n(0)] JobId, #[n(1)] GrantId, #[n(2)] Option<Vec<Permit>>),
+    /// The job's receipt came before its deadline, by the clocks of the client that made it. Answered,
+    /// once committed, by [`WorkerMessage::Released`] with no reason, even if it stays suspended for another.
+    #[n(32)]
+    InTime(#[n(0)] JobId),
     /// From a worker: a ticket, and a job whose outcome it may read. Answered by
     /// [`WorkerMessage::Loan`] once that job has ended.
     #[n(27)]

@@ -39,6 +39,7 @@ mod plan;
 mod record;
 mod repeats;
 mod seen;
+mod timely;
 
 pub use abridged::Abridged;
 pub use book::{Book, Pinned};
@@ -103,6 +104,7 @@ pub struct Core {
     attachments: attachments::Attachments,
     /// The wall clock when this core first made a request.
     started_ms: Option<u64>,
+    timely: timely::Timely,
     searches_ended: u64,
     last_query: u64,
     commands: VecDeque<LinkCommand>,
@@ -177,6 +179,7 @@ impl Core {
             news: Default::default(),
             attachments: Default::default(),
             started_ms: None,
+            timely: Default::default(),
             searches_ended: 0,
             last_query: 0,
             commands: VecDeque::new(),
