@@ -19,13 +19,16 @@ is refused for reagents, as a rounded exponent is.
 A cancel is never refused, so it spends a lookalike too. Its outcome then has the user's scope, and sends nobody elsewhere,
 unless every spent lookalike has also ended without starting.
 
+Guesses cannot reach every padding, so a ledger also files a reagent's key under its form without zeros, unless that form's guesses are sure to
+find it. The usual `FC000123` needs no such entry. Refusing keys with more zeros was rejected, since a sequencer's run IDs have them.
+
 ## What it does not cover
-- More than 24 zeros before a number within other text, more than 8 around several numbers, or zeros of several that are not
-  all among the last three.
+- Between a fleet's workers, and for keys that earlier releases dropped: more than 24 zeros before a number within other text, more than 8 around
+  several numbers, or zeros of several that are not all among the last three.
 - `40000`, after an earlier release spent `40.000`.
 
 ## Cost
 More lookups and claim names for each reagent's key: 24 with one whole number, 76 with two, 212 with three, up to 256 if it
-is only a number, and 1,024 at most.
+is only a number, and 1,024 at most. A padded key's worker also looks up those of its form without zeros.
 A round of claims takes at most 64 keys, and fewer if their names would not fit. Tubes `1.1`
 and `1.10` need a letter in one key.

@@ -128,6 +128,30 @@ pub fn lookalikes(key: &str) -> Vec<String> {
     forms.filter(|other| seen.insert(other.clone())).take(MAX_LOOKALIKES).collect()
 }
 
+/// The key's [`form`] with no zeros around any of its numbers.
+pub fn unpadded(key: &str) -> String {
+    let mut key = form(key, Case::Kept);
+    for at in numbers(&key, '.').into_iter().rev() {
+        let (whole, fraction) = significant(&key[at.clone()], '.');
+        let number = format!("{whole:0>1}.{fraction}");
+        key.replace_range(at, number.trim_end_matches('.'));
+    }
+    key
+}
+
+/// Its [`unpadded`] form, unless it is sure to be that or one of its [`lookalikes`]. No guess need
+/// find such a key, so a ledger files it under that form too.
+pub fn filed_under(key: &str) -> Option<String> {
+    let key = form(key, Case::Kept);
+    let (all, bare) = (numbers(&key, '.'), unpadded(&key));
+    let padded = all.iter().filter(|at| at.len() > 1 && key[at.start..].starts_with('0')).count();
+    let is_guessed = !has_marks(&key)
+        && padded == 1
+        && all.len() * LONE_PADDING < MAX_LOOKALIKES / 2
+        && key.len() - bare.len() <= LONE_PADDING;
+    (key != bare && !is_guessed).then_some(bare)
+}
+
 /// What a key shares with all its [`lookalikes`], and with a few other keys. [`alike`] tells them apart.
 pub fn stem(key: &str) -> String {
     fold(key, Case::Folded).replace(|c| c == '0' || MARKS.contains(&c), "")
@@ -156,8 +180,7 @@ fn paddings(key: &str, mark: char) -> Vec<(String, usize)> {
         // Each earlier number is changed alone.
         let so_far = if place < RESPELT_NUMBERS { all.len() } else { 1 };
         let typed = &key[at.clone()];
-        let (whole, fraction) = typed.split_once(mark).unwrap_or((typed, ""));
-        let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
+        let (whole, fraction) = significant(typed, mark);
         let bare = format!("{whole:0>1}{mark}{fraction}");
         let room = if typed == key { MAX_NAME_BYTES.saturating_sub(whole.len()) } else { 0 };
         let most = room.max(LONE_PADDING);
@@ -175,6 +198,12 @@ fn paddings(key: &str, mark: char) -> Vec<(String, usize)> {
         }
     }
     all
+}
+
+/// The digits before and after the mark, without the zeros that only pad them.
+fn significant(number: &str, mark: char) -> (&str, &str) {
+    let (whole, fraction) = number.split_once(mark).unwrap_or((number, ""));
+    (whole.trim_start_matches('0'), fraction.trim_end_matches('0'))
 }
 
 /// Each run of digits, with the marks inside it.
@@ -480,6 +509,20 @@ mod tests {
         ] {
             assert_eq!(form(key, Case::Kept), key);
         }
+    }
+
+    #[test]
+    fn every_padding_is_guessed_from_the_unpadded_key_or_filed_under_it() {
+        let bare = "A1-2-3-4";
+        let guesses = lookalikes(bare);
+        for choice in 1..4_usize.pow(4) {
+            let [a, b, c, d] = [0, 2, 4, 6].map(|at| "0".repeat([0, 1, 24, 25][choice >> at & 3]));
+            let key = format!("A{a}1-{b}2-{c}3-{d}4");
+            assert_eq!(unpadded(&key), bare);
+            assert!(guesses.contains(&key) || filed_under(&key).unwrap() == bare, "{key}");
+        }
+        assert_eq!(filed_under("x00.10000-00").unwrap(), "x0.1-0");
+        assert_eq!(["FC000123", "FC10", "0"].map(filed_under), [None, None, None]);
     }
 
     #[test]

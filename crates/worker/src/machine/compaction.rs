@@ -318,6 +318,7 @@ impl<D: Disk> Worker<D> {
                 refolded,
                 has_form,
                 accepted_ms,
+                unpadded: accepted.unpadded(),
             };
             self.record(Record::SpentKey(spent))?;
         }

@@ -33,6 +33,8 @@ pub struct Ledger {
     keys: BTreeMap<KeyId, (KeyHome, Option<KeyScope>)>,
     /// For each older entry whose key is still known: its [`KeyId::folded`], and its ID.
     refolded: BTreeSet<(KeyId, KeyId)>,
+    /// The reagents' keys that have too many zeros to be guessed, under their unpadded forms.
+    padded: BTreeSet<(Family, KeyId)>,
     /// When each key was last forgotten. A restart learns only what the log still shows.
     forgotten_ms: BTreeMap<KeyId, u64>,
     has_older_keys: bool,
@@ -73,6 +75,17 @@ impl Ledger {
     /// Lets every spelling find an older entry.
     pub fn refold(&mut self, id: KeyId, folded: Option<KeyId>) {
         self.refolded.extend(folded.map(|folded| (folded, id)));
+    }
+
+    pub fn file_under(&mut self, id: KeyId, unpadded: Option<Family>) {
+        self.padded.extend(unpadded.map(|unpadded| (unpadded, id)));
+    }
+
+    /// Every user's entries that are filed under this unpadded form.
+    pub fn padded(&self, unpadded: Family) -> Vec<Match> {
+        let ids = self.padded.range((unpadded, KeyId([0; 40]))..=(unpadded, KeyId([0xff; 40])));
+        let entries = ids.filter_map(|(_, id)| self.keys.get_key_value(id));
+        entries.map(|(&id, &(home, scope))| Match { id, home, scope, same_case: false }).collect()
     }
 
     /// The bounds are in the order of the bytes.

@@ -211,6 +211,7 @@ impl State {
                 if let Some(key) = accepted.key {
                     self.keys.insert(key, KeyHome::Job(accepted.head.job), accepted.scope);
                     self.keys.refold(key, accepted.refolded());
+                    self.keys.file_under(key, accepted.unpadded());
                 }
             }
             Record::Settled(head, _) => self.begin(*head, Phase::Settled, None, seq),
@@ -243,6 +244,7 @@ impl State {
             Record::SpentKey(spent) => {
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
                 self.keys.refold(spent.key, spent.refolded);
+                self.keys.file_under(spent.key, spent.unpadded);
                 self.keys.needs_guesses |= spent.has_form.is_none();
             }
             Record::ForgetKeys(low, high) => {

@@ -6,6 +6,7 @@ use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
     coordinator::Family,
     job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
+    job_key,
     signed::Signed,
     source::Permit,
 };
@@ -346,6 +347,9 @@ pub struct SpentKey {
     /// When the job was accepted, if its task had once had `require_key`.
     #[n(9)]
     pub accepted_ms: Option<u64>,
+    /// See [`Accepted::unpadded`].
+    #[n(10)]
+    pub unpadded: Option<Family>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -419,6 +423,13 @@ impl Accepted {
         let own = self.key?;
         let folded = KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?);
         (!own.is_spelt_as(folded)).then_some(folded)
+    }
+
+    /// What a reagent's key is [filed under](job_key::filed_under).
+    pub fn unpadded(&self) -> Option<Family> {
+        self.scope.filter(|&it| it == KeyScope::Worker)?;
+        let key = codec::decode::<Request>(&self.request.body).ok()?.key?;
+        Some(Family::of(&job_key::filed_under(&key)?))
     }
 }
 

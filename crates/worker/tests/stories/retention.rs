@@ -41,6 +41,21 @@ fn after_seven_days_a_job_is_unknown_and_its_key_stays_spent() {
 }
 
 #[test]
+fn a_key_with_many_zeros_bars_its_lookalikes_after_its_job_is_dropped() {
+    let mut bench = Bench::new();
+    let request = bench.keyed("sequence", "A00001-000002");
+    let job = bench.submit(OWNER, &request);
+    bench.finish(job);
+    bench.ask(OWNER, ClientMessage::Delivered(job));
+    bench.pass(20 * DAY);
+    bench.restart();
+    assert_eq!(bench.worker.status().jobs, 0);
+    let request = bench.keyed("sequence", "a1-2");
+    let job = bench.submit(OWNER, &request);
+    assert!(matches!(bench.verdict(job), Some(Verdict::Refused(Reason::BadKey, _))));
+}
+
+#[test]
 fn a_keyed_result_waits_until_it_is_collected_or_given_up() {
     let mut bench = Bench::new();
     let requests = ["collected", "deleted", "removed"].map(|key| bench.keyed("single", key));

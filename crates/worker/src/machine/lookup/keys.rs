@@ -21,6 +21,7 @@ use sealrun_protocol::{
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
+use std::collections::HashSet;
 
 /// What stands in the way of spending a key.
 pub enum Spent {
@@ -200,18 +201,35 @@ impl<D: Disk> Worker<D> {
             return Ok(Some(why.to_string()));
         }
         Ok(self.spent_lookalikes(key)?.first().map(|(other, _)| {
+            let other = other
+                .as_ref()
+                .map_or("a key with the same numbers".into(), |it| format!("the key {it:?}"));
             format!(
-                "the key {other:?} is spent, and a spreadsheet may have changed its zeros; \
+                "{other} is spent, and a spreadsheet may have changed its zeros; \
                  if this is another reagent, add a letter to its key"
             )
         }))
     }
 
-    fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(String, KeyUse)>> {
+    /// Each with its spelling, if a guess found it.
+    fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(Option<String>, KeyUse)>> {
         let (mut all, mut others) = (Vec::new(), job_key::lookalikes(key));
+        let (own, bare) = (job_key::form(key, Case::Kept), job_key::unpadded(key));
+        let (family, filed) = (Family::of(key), self.state.keys.padded(Family::of(&bare)));
+        if bare != own {
+            // The key's own guesses change only some of its numbers at once.
+            let known = HashSet::<_>::from_iter(others.iter().cloned().chain([own]));
+            let more = job_key::lookalikes(&bare).into_iter().chain([bare]);
+            others.extend(more.filter(|it| !known.contains(it)));
+        }
         others.retain(|other| self.state.keys.may_match(other));
         for other in others {
-            all.extend(self.shared_uses(&other)?.into_iter().map(|used| (other.clone(), used)));
+            all.extend(
+                self.shared_uses(&other)?.into_iter().map(|used| (Some(other.clone()), used)),
+            );
+        }
+        for entry in filed.into_iter().filter(|it| it.id.family() != family) {
+            all.push((None, self.key_use(entry)?));
         }
         Ok(all)
     }

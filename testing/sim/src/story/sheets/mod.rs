@@ -464,7 +464,9 @@ fn machines_that_synchronise_a_home_keep_each_others_runs() -> Result<(), Violat
 #[test]
 fn a_key_that_a_spreadsheet_has_changed_spends_no_second_reagent() -> Result<(), Violation> {
     let story = &mut Lab::new(Dice::new(1))?.story;
-    for keys in [["007123", "7123"], ["01-02", "1-2"], ["40000", "40.000"]] {
+    let far =
+        [["a00003-000004", "a3-4"], ["b01-2-3-4", "b1-02-03-04"], ["c1-2-3-4", "c01-02-03-04"]];
+    for keys in [["007123", "7123"], ["01-02", "1-2"], ["40000", "40.000"]].into_iter().chain(far) {
         let mut runs = 0;
         for key in keys {
             let draft = Draft { key: Some(key.into()), ..story.draft("reagent") };
