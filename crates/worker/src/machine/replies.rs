@@ -80,10 +80,11 @@ impl<D: Disk> Worker<D> {
     pub(super) fn progress_report(&self, job: JobId) -> Vec<WorkerMessage> {
         let Some(progress) = self.scheduler.progress(&job) else { return Vec::new() };
         let active = &self.scheduler[&job];
+        let may_last = !active.has_begun && self.scheduler.may_be_unstartable(active.task());
         let reason = self
             .explain_hold(job)
             .or_else(|| self.gate().obstacle(job)?.explain())
-            .or_else(|| active.put_off_for.as_ref().filter(|_| !active.has_begun)?.explain());
+            .or_else(|| active.put_off_for.as_ref().filter(|_| may_last)?.explain());
         let mut report = vec![WorkerMessage::Progress(job, progress, self.preview(job))];
         report.extend(reason.map(|why| WorkerMessage::Waiting(job, why)));
         report

@@ -109,6 +109,9 @@ impl Scheduler {
 
     pub fn note_running(&mut self, job: JobId, awaited: Option<String>, tick: Duration) {
         if let Some(active) = self.jobs.get_mut(&job).filter(|it| it.is_launched()) {
+            if !active.has_begun {
+                self.faults.note_begun(active.task());
+            }
             (active.has_begun, active.awaited) = (true, awaited);
             self.watch_at.get_or_insert(tick + SHORT);
         }
