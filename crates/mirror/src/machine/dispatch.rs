@@ -118,6 +118,7 @@ impl<D: Disk> Mirror<D> {
             ToMirror::Retire(ballot, to, _) => self.may_retire(caller, (ballot.term, to), now)?,
             _ => false,
         };
+        let spares = self.store.count_spares(&caller);
         let policy_entry = self.policy_entry(caller);
         let mut context = Call {
             store: &mut self.store,
@@ -149,6 +150,9 @@ impl<D: Disk> Mirror<D> {
         let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;
+        if self.store.count_spares(&caller) > spares {
+            self.surveyor.want_spares(caller, now.tick);
+        }
         self.stats.calls += 1;
         self.stats.full_replies += u64::from(is_full);
         if let Some(worker) = self.store.index.workers.get_mut(&caller) {

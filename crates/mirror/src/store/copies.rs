@@ -45,6 +45,10 @@ impl<D: Disk> Store<D> {
         spares.into_iter().flatten().copied().collect()
     }
 
+    pub fn count_spares(&self, worker: &Address) -> usize {
+        self.results(worker).and_then(|it| it.spares.as_ref()).map_or(0, |it| it.len())
+    }
+
     /// An entry's term, and a bit for each result that it lacks and that has not been released.
     pub fn withheld_from(&mut self, worker: &Address, seq: u64) -> Result<(u64, Vec<u8>), Error> {
         let (Some(at), mut bytes) = (self.locate(worker, seq), Vec::new()) else {

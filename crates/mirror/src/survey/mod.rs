@@ -2,8 +2,8 @@
 //! worker.
 //!
 //! A [`Round`] compares what one worker's mirrors hold. The [`Surveyor`] decides when each worker gets
-//! one: after a start, after news of its members or their nodes, and hourly, since a scrub may have
-//! found rot. Neither has any I/O. They put their questions to this mirror as to any other.
+//! one: after a start, after news of its members or their nodes, for spare copies, and hourly, since a
+//! scrub may have found rot. Neither has any I/O. They put their questions to this mirror as to any other.
 
 mod message;
 mod peers;
@@ -30,6 +30,10 @@ const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(120);
 /// After so many rounds that found things no better, some 7 s, a repair may be stuck.
 const PATIENT_ROUNDS: u32 = 3;
+/// The deposits of this long share a round that fetches their results.
+const SPARES_AFTER: Duration = Duration::from_secs(10);
+/// Between two such rounds, however many workers are busy.
+const SPARES_PACE: Duration = Duration::from_millis(250);
 const MAX_ROUNDS: usize = 32;
 /// Between the beginnings of two rounds, whose signatures share a thread with the commits.
 const PACE: Duration = Duration::from_millis(5);
@@ -42,6 +46,8 @@ pub struct Surveyor {
     due: BTreeSet<(Duration, Address)>,
     rounds: BTreeMap<Address, Round>,
     begin_at: Duration,
+    /// The last turn that was given to a round for spare copies.
+    spares_at: Duration,
     rng: Rng,
 }
 
@@ -56,7 +62,9 @@ struct Watched {
     /// The left inputs that had been announced when the last round began.
     announced: BTreeSet<BlobId>,
     has_moved: bool,
-    first_round_at: Option<Duration>,
+    /// It fetches no spare copy of a small result before then.
+    spares_from: Option<Duration>,
+    spares_due_at: Option<Duration>,
     due_at: Duration,
     /// Rounds in a row that have found things no better.
     retries: u32,
@@ -74,8 +82,8 @@ pub struct Output {
 
 impl Surveyor {
     pub fn new(own: Address, lost: Vec<Address>, rng: Rng) -> Self {
-        let (workers, due, rounds, begin_at) = Default::default();
-        Self { own, peers: Peers::new(lost), workers, due, rounds, begin_at, rng }
+        let (workers, due, rounds, begin_at, spares_at) = Default::default();
+        Self { own, peers: Peers::new(lost), workers, due, rounds, begin_at, spares_at, rng }
     }
 
     /// What was known of the worker's copies no longer holds.
@@ -145,6 +153,7 @@ impl Surveyor {
     ) {
         let watched = self.workers.entry(worker).or_default();
         (watched.seats, watched.announced) = (Seats::of(policy), announced);
+        watched.spares_due_at.take_if(|at| *at <= now);
         let Some(parties) = self.peers.parties(self.own, &watched.seats, now) else {
             return self.end(worker, Outcome::Unanswered, now);
         };
@@ -159,8 +168,23 @@ impl Surveyor {
     /// Has the round that has just begun fetch these entries' results too, once the first is that old.
     pub fn add_spares(&mut self, worker: Address, seqs: Vec<u64>, delay: Duration, now: Duration) {
         let Some(watched) = self.workers.get_mut(&worker) else { return };
-        if now.saturating_sub(*watched.first_round_at.get_or_insert(now)) >= delay {
+        if now >= *watched.spares_from.get_or_insert(now.saturating_add(delay)) {
             self.rounds.entry(worker).and_modify(|round| round.spares = seqs);
+        } else if !seqs.is_empty() {
+            self.want_spares(worker, now);
+        }
+    }
+
+    /// This mirror lacks a small result that has a deposit, so a round comes before the hour is over.
+    pub fn want_spares(&mut self, worker: Address, now: Duration) {
+        let watched = self.workers.get_mut(&worker).filter(|it| it.spares_due_at.is_none());
+        let Some((from, watched)) = watched.and_then(|it| Some((it.spares_from?, it))) else {
+            return;
+        };
+        self.spares_at = (self.spares_at + SPARES_PACE).clamp(now + SPARES_AFTER, now + EVERY);
+        let at = *watched.spares_due_at.insert(self.spares_at.max(from));
+        if at < watched.due_at && !self.rounds.contains_key(&worker) {
+            self.schedule(worker, at);
         }
     }
 
@@ -238,7 +262,8 @@ impl Surveyor {
         (watched.short, watched.settled) = (short, settled);
         watched.has_moved = outcome == Outcome::Moved { by_member: true };
         watched.retries = if short == Some(0) { 0 } else { watched.retries.saturating_add(1) };
-        self.schedule(worker, now + if short == Some(0) { EVERY } else { retry });
+        let for_spares = watched.spares_due_at.unwrap_or(Duration::MAX).min(now + EVERY);
+        self.schedule(worker, if short == Some(0) { for_spares } else { now + retry });
     }
 
     fn look_again(&mut self, worker: Address, unless_within: Duration, now: Duration) {

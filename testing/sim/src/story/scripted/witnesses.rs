@@ -185,18 +185,39 @@ fn the_witness_gets_a_spare_copy_of_each_uncollected_result() -> Result<(), Viol
         world.keeps_witnesses = false;
         world.stop(Who::Node(witness), Stop::Kill);
         world.run_for(60 * SECOND)?;
-        world.leap(HOUR);
+        world.leap(HOUR / 6);
         world.run_for(30 * SECOND)?;
-        for job in jobs {
-            world.search_for(&world.clients[0].user.clone(), vec![(Name::Outcome(job), job)]);
-            world.run_for(SECOND)?;
-            assert_eq!(world.access.holders.iter().filter(|it| it.0 == job).count(), 3);
-        }
+        story.assert_three_copies(jobs)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_result_gets_its_spare_copy_within_seconds() -> Result<(), Violation> {
+    for seed in 0..3 {
+        let (mut story, _) = Story::with_a_witness(seed)?;
+        story.world.keeps_witnesses = false;
+        (0..3).for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
+        story.world.run_for(HOUR / 5)?;
+        let jobs = story.leave_small_results(3)?;
+        story.world.run_for(15 * SECOND)?;
+        story.world.switch_off(WORKER);
+        story.assert_three_copies(jobs)?;
     }
     Ok(())
 }
 
 impl Story {
+    fn assert_three_copies(&mut self, jobs: Vec<JobId>) -> Result<(), Violation> {
+        let world = &mut self.world;
+        for job in jobs {
+            world.search_for(&world.clients[0].user.clone(), vec![(Name::Outcome(job), job)]);
+            world.run_for(SECOND)?;
+            assert_eq!(world.access.holders.iter().filter(|it| it.0 == job).count(), 3);
+        }
+        Ok(())
+    }
+
     fn compact(&mut self) -> Result<(), Violation> {
         for time in [2 * HOUR, 8 * DAY, 2 * HOUR] {
             self.world.leap(time);
