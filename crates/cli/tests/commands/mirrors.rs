@@ -215,7 +215,12 @@ fn the_host_frees_a_restarted_worker_by_forgetting_the_dead_node() {
     site.dir.run(&format!("relay forget --dir n0 ws://{}", site.listen[2])).exits(0);
     site.dir.run("fetch lab/a --out again").exits(0);
     assert_eq!(site.dir.read("again/data").len(), 300_000);
-    site.hold("b");
+    site.dir.run("run lab echo").exits(0);
+    // A copy of the worker may have run any key on the lost mirrors.
+    site.dir.run("submit lab hold name=b --key b").exits(0);
+    let pause = site.dir.run("worker status --dir lab --json").json()["pauses"][0]["id"].take();
+    assert_eq!(site.dir.uses("b"), 0);
+    site.dir.run(&format!("worker resume --dir lab {pause}")).exits(0);
     site.collect("b");
 }
 
