@@ -125,8 +125,18 @@ pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     let (inside, dir) = (dir.join(INSIDE), &dir.canonicalize()?);
     match name_beside(dir, worker).and_then(|it| marker(&it)) {
         Ok(Some(_)) => prepare_run_folder(dir, worker),
-        _ => bring_unnamed(dir, &inside, worker, true).map(|()| inside),
+        _ => {
+            bring_unnamed(dir, &inside, worker, true)?;
+            // If anything was brought here, this tells another recovery whose it is.
+            let _ = write_marker(&inside, dir, worker);
+            Ok(inside)
+        }
     }
+}
+
+/// Whether all that `former` held is now in `present`, and only there.
+pub fn has_replaced_run_folder(former: &Path, present: &Path) -> bool {
+    has_brought(present, former) && answers(former) && matches!(marker(former), Ok(None))
 }
 
 /// The journal says that the worker in `dir` last ran its jobs in `former`. Returns whether that is
