@@ -42,6 +42,6 @@ Each synced write takes a rename and a third flush. It also changes the folder's
 A copy on which no command ever runs keeps one earlier name for each synchronisation that found a change, and a two-way tool brings those back each time.
 
 ## What it cannot do
-- A tool that deletes what the other side lacks, such as `rsync --delete`, restores a backup. No trace of the newer files is left in the home.
+- A tool that deletes what the other side lacks, such as `rsync --delete`, restores a backup. Only [an attribute of the folder](bugs/rsync-with-delete-runs-a-keyless-row-again.md) tells of the newer files.
 - A tool that runs while two whole segments fill can still miss one. The other machine then makes no request until the next run.
 - NFS and SMB were only imitated.

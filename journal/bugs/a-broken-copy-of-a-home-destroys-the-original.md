@@ -10,11 +10,9 @@ then put the half file over the whole one.
 **Fix.** Whoever finds a segment shorter than its name dates it back, so the next synchronisation mends it. Moving it
 aside would be unsafe, since some tools pass a deletion on.
 
-**What is left.** If the synchronisation comes before any command on the laptop, no code of ours runs, and the tool still
-destroys the file. The damage is reported, and `repair` mends a writer's last two segments from their copies. To cover the
-others would take a copy of every segment, or dates in the future. Neither was built.
+If the synchronisation comes before any command on the laptop, no code of ours runs. `repair` mends a writer's last two segments
+from their copies, and the others are [dated ahead](rsync-puts-an-unread-half-copy-over-the-whole-segment.md).
 
 **Cost.** A purge of old files would take a segment that is cut short, and not yet repaired.
 
-**Tests.** `testing/regressions/client/a-broken-copy-of-a-home-destroys-the-original.py`, and for what is left,
-`testing/regressions/limits/rsync-puts-an-unread-half-copy-over-the-whole-segment.py`.
+**Tests.** `testing/regressions/client/a-broken-copy-of-a-home-destroys-the-original.py`.

@@ -13,6 +13,7 @@ def case_the_first_machine_keeps_its_jobs():
         for number in range(14):
             rig.cli("run", "w", "qc", "--key", f"K{number}")
         [segment] = home.glob("outbox/00000002-*")
+        segment.touch()  # As on a disk that would not date it ahead.
         until(lambda: time.time() > segment.stat().st_mtime + 1.1, "the next second")
         limit = [] if CONTROL else ["prlimit", "--fsize=65536", "--core=0"]
         subprocess.run([*limit, "cp", "-au", segment, laptop / "outbox"])

@@ -13,7 +13,7 @@ def case_the_first_machine_keeps_its_jobs():
         for number in range(14):
             rig.cli("run", "w", "qc", "--key", f"K{number}")
         [segment] = home.glob("outbox/00000002-*")
-        until(lambda: time.time() > segment.stat().st_mtime + 1.1, "the next second")
+        until(lambda: time.time() > segment.stat().st_ctime + 1.1, "the next second")
         limit = [] if CONTROL else ["prlimit", "--fsize=65536", "--core=0"]
         subprocess.run([*limit, "cp", "-au", segment, laptop / "outbox"])
         rsync(home, laptop), rsync(laptop, home)

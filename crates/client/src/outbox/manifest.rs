@@ -12,6 +12,7 @@ use super::{
     missing::{Lengths, keep_longest},
     name::{Name, Writer},
     segment::{Extent, Segment},
+    written,
 };
 use crate::{Error, Result, error::At};
 use minicbor::{Decode, Encode};
@@ -69,7 +70,10 @@ pub fn writers(files: &[String]) -> Vec<Writer> {
 /// The segments that this writer has seen. A new one cannot tell which of the others were this
 /// machine's earlier boots, and so goes by them all.
 pub fn seen(dir: &Files, writer: Writer) -> Lengths {
-    Manifest::read(dir, writer).map_or_else(|| seen_by_all(dir), |own| seen_in([own]))
+    let mut seen =
+        Manifest::read(dir, writer).map_or_else(|| seen_by_all(dir), |own| seen_in([own]));
+    written::read(dir).into_iter().for_each(|it| keep_longest(&mut seen, it));
+    seen
 }
 
 pub fn seen_by_all(dir: &Files) -> Lengths {

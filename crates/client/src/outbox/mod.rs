@@ -29,6 +29,7 @@ mod syncing;
 #[cfg(test)]
 mod tests;
 mod unnamed;
+mod written;
 
 pub use contention::Contention;
 pub use history::History;

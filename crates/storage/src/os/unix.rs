@@ -86,9 +86,30 @@ pub fn sync_file_system(dir: &Path) -> io::Result<()> {
 pub fn instance(dir: &Path) -> io::Result<String> {
     let machine = fs::read_to_string("/proc/sys/kernel/random/boot_id")
         .unwrap_or_else(|_| rustix::system::uname().nodename().to_string_lossy().into());
+    let (inode, born_ns) = birth(dir)?;
+    Ok(format!("{machine} {inode} {born_ns}"))
+}
+
+/// See [`crate::folder::Folder::memo`].
+pub(crate) fn memo(dir: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = [0; 512];
+    let len = rustix::fs::getxattr(dir, memo_name(dir)?, &mut bytes)?;
+    Ok(bytes[..len].into())
+}
+
+pub(crate) fn set_memo(dir: &Path, bytes: &[u8]) -> io::Result<()> {
+    Ok(rustix::fs::setxattr(dir, memo_name(dir)?, bytes, rustix::fs::XattrFlags::empty())?)
+}
+
+/// `cp -a` copies attributes, so each folder's has a name of its own.
+fn memo_name(dir: &Path) -> io::Result<String> {
+    birth(dir).map(|(inode, born_ns)| format!("user.sealrun.{inode:x}.{born_ns:x}"))
+}
+
+fn birth(dir: &Path) -> io::Result<(u64, u128)> {
     let facts = dir.metadata()?;
     let born = facts.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
-    Ok(format!("{machine} {} {}", facts.ino(), born.unwrap_or_default().as_nanos()))
+    Ok((facts.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 /// See [`crate::folder::Folder::stamp`]. Tools set a folder's time of modification, but cannot set
