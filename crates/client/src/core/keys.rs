@@ -103,7 +103,10 @@ impl KeyJobs<'_> {
         };
         let all = self.requests.iter().chain(&self.turned_away).filter(|_| !self.was_spent());
         let mut words = Vec::from_iter(all.copied().filter(is_word));
-        words.sort_by_key(|it| std::cmp::Reverse(self.book.age_rank(it.1)));
+        // An `again` that is no older than a cancelled request makes no new one, so it wins a tie.
+        words.sort_by_key(|(_, it)| {
+            std::cmp::Reverse((self.book.age_rank(it).0, !it.cancel, it.order))
+        });
         let mut works = std::collections::BTreeSet::new();
         words.retain(|it| works.insert(self.work(it.1)) && it.1.cancel);
         words.into_iter()

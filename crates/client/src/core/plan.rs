@@ -215,9 +215,10 @@ impl Core {
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
                     // Only a newer request outranks a cancelled twin.
+                    let made_ms = |job| self.book.job(job).and_then(|it| it.made_ms);
                     let is_outranked = again
                         && self.book.is_pending(*job)
-                        && self.cancelled_twin(&request).is_some();
+                        && self.cancelled_twin(&request).and_then(made_ms) > made_ms(*job);
                     let is_followed = (ends_early
                         || is_outranked
                         || self.is_stuck(*job)
