@@ -49,6 +49,7 @@ struct Member {
     /// In the parameter's folder.
     name: Vec<u8>,
     source: PathBuf,
+    is_link: bool,
     kind: Kind,
     /// `None` for a folder, which has changed only if its members have.
     version: Option<Version>,
@@ -65,6 +66,11 @@ impl Inputs {
     /// What the request says for a parameter that was given `path`.
     pub fn value(param: &str, path: &Path) -> String {
         format!("{param}/{}", own_name(path))
+    }
+
+    /// The links that were followed.
+    pub fn links(&self) -> impl Iterator<Item = &Path> {
+        self.members.iter().filter(|it| it.is_link).map(|it| it.source.as_path())
     }
 
     /// The length of their archive.
@@ -189,7 +195,7 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
             step.path()
         )));
     }
-    let source = step.into_path();
+    let (is_link, source) = (step.path_is_symlink(), step.into_path());
     let (kind, version, modified) = match source.metadata().at(&source)? {
         found if found.is_dir() => (Kind::Folder, None, None),
         found if found.is_file() => {
@@ -200,7 +206,7 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
         }
         _ => return Err(Error::Inputs(format!("{source:?} is not a regular file or a folder"))),
     };
-    Ok(Member { param: param.into(), name, source, kind, version, modified })
+    Ok(Member { param: param.into(), name, source, is_link, kind, version, modified })
 }
 
 fn walk_error(error: walkdir::Error, root: &Path) -> Error {

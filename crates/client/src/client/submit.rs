@@ -87,6 +87,7 @@ pub(super) struct Outline {
     /// What each file parameter was given.
     pub files: BTreeMap<String, PathBuf>,
     pub urls: Urls,
+    pub out: Option<PathBuf>,
 }
 
 /// One call's jobs, which are saved all or none.
@@ -231,11 +232,11 @@ impl Client {
         waves(sources.iter())?;
         let (mut drafts, mut found) = (Vec::new(), Vec::new());
         for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
-            let Outline { draft, files, urls } =
+            let Outline { draft, files, urls, out } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
             let mut bytes = 0;
             if !files.is_empty() {
-                (_, bytes) = scan(files).await.map_err(Error::at_index(index))?;
+                (_, bytes) = self.scan(files, out).await.map_err(Error::at_index(index))?;
             }
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
             found.push(Rehearsal { upload_bytes, inline_bytes: bytes - upload_bytes, sources });
@@ -314,11 +315,11 @@ impl Client {
             // It can only be a repeat or be refused, and the worker will say which.
             let _ = self.find_key(worker, key).await;
         }
-        let Outline { mut draft, files, urls } = self.outline(worker, spec)?;
+        let Outline { mut draft, files, urls, out } = self.outline(worker, spec)?;
         draft.sources = self.named_sources((worker, draft.key.as_deref()), urls).await?;
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
         if let Some(first) = files.values().next().cloned() {
-            let (inputs, bytes) = scan(files).await?;
+            let (inputs, bytes) = self.scan(files, out).await?;
             let (payload, plain, sealed) = self.pack(&draft, inputs.into(), bytes).await?;
             draft.borrows_inputs = payload.blob().is_some() && sealed.is_none();
             contents = plain.unwrap_or([payload.content(); 2]);
@@ -429,7 +430,24 @@ impl Client {
             spread: spec.spread,
             ..Draft::new(worker, Action::Run(task))
         };
-        Ok(Outline { draft, files, urls })
+        Ok(Outline { draft, files, urls, out })
+    }
+
+    /// Also returns the length of their archive. Folders that they link to are inputs too.
+    async fn scan(
+        &self,
+        files: BTreeMap<String, PathBuf>,
+        out: Option<PathBuf>,
+    ) -> Result<(Inputs, u64)> {
+        let shared = self.0.clone();
+        on_thread(move || {
+            let inputs = Inputs::scan(files)?;
+            if let Some(out) = out {
+                inputs.links().try_for_each(|link| shared.input_folders.add(link, &out))?;
+            }
+            Ok(inputs.bytes().map(|bytes| (inputs, bytes))?)
+        })
+        .await
     }
 
     /// A source's key leads to another job once the lab has freed it, and that is other work too. The
@@ -487,10 +505,4 @@ fn save_waiting(transaction: &mut Transaction) -> Result<()> {
         let _ = reply.send(jobs);
     }
     Ok(())
-}
-
-/// Also returns the length of their archive.
-async fn scan(files: BTreeMap<String, PathBuf>) -> Result<(Inputs, u64)> {
-    let scan = move || Inputs::scan(files).and_then(|inputs| Ok((inputs.bytes()?, inputs)));
-    Ok(on_thread(scan).await.map(|(bytes, inputs)| (inputs, bytes))?)
 }

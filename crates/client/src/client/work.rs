@@ -94,7 +94,7 @@ impl Client {
             let name = spec.worker.clone();
             let worker =
                 self.find_worker_once(&name, workers).await.map_err(Error::at_index(index))?;
-            let Outline { draft, files, urls } =
+            let Outline { draft, files, urls, .. } =
                 self.outline(worker, spec).map_err(Error::at_index(index))?;
             let (mut sources, mut by_key) = (Sources::new(), Sources::new());
             for (param, url) in urls {
