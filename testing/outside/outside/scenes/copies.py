@@ -122,7 +122,7 @@ def lying_mirrors(rig: Rig) -> None:
             for daemon in rig.relays + [worker] * restart:
                 daemon.start()
             after = f"when all mirrors {name}" + " while the worker restarts" * restart
-            _expect_work(rig, worker, 39, after)
+            rig.expect_work(39, rig.person(), after)
             past.expect(39, after)
             revoked.run("revoked", "--wait=2s")
     gate.open()
@@ -236,7 +236,7 @@ def new_epoch(rig: Rig) -> None:
     rig.must("resume")
     past.expect(60, "in a new epoch")
     rig.expect_job(60, "a new epoch interrupts the queue", user.wait("w0/queued"), state="interrupted")
-    _expect_work(rig, worker, 60, "in a new epoch")
+    rig.expect_work(60, rig.person(), "in a new epoch")
     rig.expect_unstarted(60, "a new epoch starts no old request", "queued")
 
 
@@ -286,23 +286,7 @@ def dead_mirrors(rig: Rig) -> None:
         rig.must("mirrors", f"--declare-dead={address}")
     until("the worker to serve", lambda: worker.status().get("state") == "serving")
     past.expect(41, "once two mirrors are declared dead")
-    _expect_work(rig, worker, 41, "once two mirrors are declared dead")
-
-
-def _expect_work(rig: Rig, worker: Daemon, rule: int, when: str) -> None:
-    """Work without a key needs nobody. A key may need the owner's word that no copy has run it."""
-    user, tag = rig.person(), when.replace(" ", "-")
-    rig.expect_job(rule, f"work goes on {when}", user.run(f"{tag}-keyless", key=None), state="succeeded")
-    job = user.submit(tag)["job"]
-
-    def has_ended() -> bool:
-        for pause in worker.status().get("pauses", []):
-            if pause.get("waiting_for"):
-                sealrun("worker", "resume", f"--dir={worker.folder}", pause["id"])
-        return bool(user.call("status", job).get("outcome_digest"))
-
-    until(f"{tag} to end", has_ended)
-    rig.expect_job(rule, f"keyed work runs {when}", user.wait(job), state="succeeded")
+    rig.expect_work(41, rig.person(), "once two mirrors are declared dead")
 
 
 def _members(worker: Daemon) -> set[str]:

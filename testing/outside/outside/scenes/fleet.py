@@ -112,13 +112,16 @@ def fleet_revocation(rig: Rig) -> None:
         job = leaver.wait(f"{name}/running-{name}", seconds=2)
         rig.expect_job(66, "a leaver is not given its result", job, outcome_digest=None)
 
-    def expect_out(after: str) -> None:
+    def expect_out(after: str, has_gap: bool = False) -> None:
         for name, worker in rig.workers.items():
             until("a worker to serve", worker.is_mirrored)
             tag = f"{after}-{name}".replace(" ", "-")
             leaver.run(tag, "--wait=2s", on=name)
-            job = stayer.run(f"stayer-{tag}", on=name)
-            rig.expect_job(66, f"others work on after {after}", job, state="succeeded")
+            if has_gap:
+                rig.expect_work(66, stayer, f"for others after {after}", on=name)
+            else:
+                job = stayer.run(f"stayer-{tag}", on=name)
+                rig.expect_job(66, f"others work on after {after}", job, state="succeeded")
             rig.expect_unstarted(66, f"a leaver starts nothing after {after}", tag, own_client.insist(name))
 
     expect_out("the revocation")
@@ -130,7 +133,7 @@ def fleet_revocation(rig: Rig) -> None:
     on.start()
     expect_out("a recovered worker")
     _roll_relay_back(rig, restarting=list(rig.workers.values()))
-    expect_out("a relay that rolls the roster back")
+    expect_out("a relay that rolls the roster back", has_gap=True)
     rig.expect_unstarted(66, "no queued job of a leaver starts", "queued-w0", "queued-w1")
     for relay in rig.relays:
         relay.kill()

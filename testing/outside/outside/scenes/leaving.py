@@ -99,7 +99,7 @@ def left_and_replayed(rig: Rig) -> None:
         next(relay.folder.rglob("origin")).unlink()  # Such a backup is believed.
     for daemon in [*rig.relays, worker]:
         daemon.start()
-    rig.person().run("last")
+    rig.expect_work(85, rig.person(), "when the mirrors go back")
     rig.expect_same(85, "mirrors that offer it again repeat nothing", rig.person().wait(first["job"]), first)
 
 
@@ -241,7 +241,7 @@ def left_for_days(rig: Rig) -> None:
         rig.person(adds=[]).wait(f"{rig.site.workers['w0']}/first")
     worker.start()
     left.expect_run(84, "after 6 days")
-    rig.person().run("last")
+    rig.expect_work(85, rig.person(), "when the mirrors go back")
     rig.expect_unstarted(85, "a left request expires", "brief")
 
 
