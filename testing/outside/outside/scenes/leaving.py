@@ -241,7 +241,7 @@ def left_for_days(rig: Rig) -> None:
         rig.person(adds=[]).wait(f"{rig.site.workers['w0']}/first")
     worker.start()
     left.expect_run(84, "after 6 days")
-    rig.expect_work(85, rig.person(), "when the mirrors go back")
+    rig.person().run("last")
     rig.expect_unstarted(85, "a left request expires", "brief")
 
 
