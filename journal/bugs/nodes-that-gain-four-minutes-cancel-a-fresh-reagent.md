@@ -9,6 +9,7 @@ with the request waiting in its socket. [Our fix for that case](an-expired-reque
 
 **Fix.** The process that made a request notes whether the receipt came within its lifetime, by both of its machine's clocks. If that job is suspended,
 it sends the new message *in time*, which ends this hold and no other. An earlier worker answers *unsupported*.
+At first the answer was that of `release`, and so could confirm a release that had not arrived. A story of the simulator caught that.
 
 **Cost.** Such a command waits for one more commit. A client that is paused together with its worker, as in one virtual machine, cannot tell either,
 and vouches for a request that was on its way.

@@ -325,10 +325,8 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
         | (ClientMessage::Request(job), WorkerMessage::Settled(of, _))
-        | (
-            ClientMessage::Release(job, ..) | ClientMessage::InTime(job),
-            WorkerMessage::Released(of, _),
-        ) => job == of,
+        | (ClientMessage::InTime(job), WorkerMessage::InTime(of))
+        | (ClientMessage::Release(job, ..), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
         (ClientMessage::Rotate(_, keys, ..), WorkerMessage::Rotated(address)) => {
             keys.address() == *address

@@ -145,7 +145,7 @@ impl<D: Disk> Worker<D> {
         {
             self.end_hold(job)?;
         }
-        self.after_commit(Step::Reply(caller.session, WorkerMessage::Released(job, None)));
+        self.after_commit(Step::Reply(caller.session, WorkerMessage::InTime(job)));
         Ok(())
     }
 
