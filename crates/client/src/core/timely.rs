@@ -5,14 +5,14 @@
 
 use super::{Core, Hint, QueryId};
 use sealrun_protocol::{Address, JobId, Now, message::ClientMessage};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Timely {
     /// Of this process's unanswered requests, by both of this machine's clocks.
     deadlines: BTreeMap<JobId, Now>,
-    vouches: BTreeMap<QueryId, JobId>,
+    vouches: BTreeSet<QueryId>,
 }
 
 impl Timely {
@@ -35,16 +35,17 @@ impl Timely {
 impl Core {
     /// The workers that have yet to answer.
     pub fn vouching_to(&self) -> impl Iterator<Item = Address> {
-        self.timely.vouches.keys().map(|query| query.worker())
+        self.timely.vouches.iter().map(|query| query.worker())
     }
 
+    /// Once is enough, since a query is repeated until it is answered.
     pub(super) fn vouch_if_held(&mut self, worker: Address, job: JobId) {
-        let is_due = self.book.job(job).is_some_and(|it| {
-            it.is_timely && it.hint == Some(Hint::Suspended) && it.worker == worker && !it.cancel
-        });
-        if is_due && !self.timely.vouches.values().any(|it| *it == job) {
+        if let Some(entry) = self.book.job_mut(job).filter(|it| it.worker == worker && !it.cancel)
+            && entry.hint == Some(Hint::Suspended)
+            && std::mem::take(&mut entry.is_timely)
+        {
             let query = self.query(worker, ClientMessage::InTime(job));
-            self.timely.vouches.insert(query, job);
+            self.timely.vouches.insert(query);
         }
     }
 }
