@@ -33,5 +33,6 @@
   for each child of a shell. Looking once a second, as the shim does, it saw the reported crash in 0 of 5 runs, and that
   of a helper which lived 1.5 s in 5 of 5. Looking every 10 ms, it saw both. But it also flagged
   `wait $! || cp raw reads` in 5 of 5, which is the remedy that the manual gives. So it stays open.
+- **Also tried, and failed.** A prototype's seccomp listener was told of each `exit_group`, but of nothing when a helper died of SIGXFSZ.
 - **Checked.** A model that reviewed the fixes to the runner found that the argument now stands.
 - **Tests.** `testing/regressions/runner/failed-helper-that-the-shell-reaps-succeeds.py` shows it.

@@ -6,6 +6,6 @@
 
 **Cause.** Once true time nears where the jump landed, a deadline from an old card looks like an expired one from a new card.
 
-**Towards a fix.** A request would have to name its card. Workers refuse a request's unknown fields, so the card must ask for that first. The floor, which keeps dropped requests from running again, would then have to hold in both datings. That was reasoned, and not built.
+**Towards a fix.** A request would have to name its card. Workers refuse a request's unknown fields, so the card must ask for that first. The floor, which keeps dropped requests from running again, would then have to hold in both datings. Moving such a deadline past the jump on arrival is not enough: a jump's forgiven length can still grow, and lift a dropped request above the floor. That was reasoned, and not built.
 
 **Test.** `testing/regressions/core/a-forgiven-clock-jump-voids-left-jobs-and-cancels-weeks-later.py` is expected to fail.
