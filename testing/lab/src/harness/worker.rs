@@ -21,6 +21,23 @@ impl Worker {
         journal_status(&self.daemon.dir).await
     }
 
+    /// An owner who knows that the worker has no copy, and ends each gap's pause until aborted.
+    pub fn resume_after_gaps(&self) -> tokio::task::JoinHandle<()> {
+        let dir = self.daemon.dir.clone();
+        tokio::spawn(async move {
+            loop {
+                // The worker may be down just now.
+                let status = admin(&dir, Command::Status).await.unwrap_or_default();
+                let pauses = status["pauses"].as_array().into_iter().flatten();
+                for gap in pauses.filter(|it| it["waiting_for"].is_string()) {
+                    let pause = gap["id"].as_str().map(String::from);
+                    admin(&dir, Command::Resume { pause, task: None }).await.ok();
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        })
+    }
+
     /// Waits until it leads and `count` members of its mirror set hold all that it had committed.
     pub async fn until_mirrored(&self, count: usize) -> Result<()> {
         let mut target = None;

@@ -120,6 +120,10 @@ async fn try_case(stage: &Stage, dir: &Path, options: &Options, case: Case) -> R
     let mix = Mix::new(USERS, options.workers);
     let crowd = Crowd::enrol(&cluster, Habits::new(USERS, 2), &mix.owners.grants()).await?;
     let replayer = cluster.replay_in_a_loop().await?;
+    // Jobs with keys wait for the owner once every mirror has lost entries.
+    let has_gaps = matches!(case, Case::OnlyRelayWiped | Case::MirrorsLie);
+    let owners = cluster.workers.iter().filter(|_| has_gaps).map(|it| it.resume_after_gaps());
+    let owners = Vec::from_iter(owners);
     let verdict = Verdict::default();
     let mut trial = Trial {
         options,
@@ -137,7 +141,9 @@ async fn try_case(stage: &Stage, dir: &Path, options: &Options, case: Case) -> R
     drop(replayer);
 
     let Trial { mut cluster, mut crowd, mut verdict, worker_harmed, absence_us, .. } = trial;
-    let findings = stage.conclude(&mut cluster, &mut crowd, &mut verdict).await?;
+    let findings = stage.conclude(&mut cluster, &mut crowd, &mut verdict).await;
+    owners.iter().for_each(|owner| owner.abort());
+    let findings = findings?;
     let interrupted = findings.count(State::Interrupted);
     verdict
         .require(worker_harmed || interrupted == 0, format!("{interrupted} jobs were interrupted"));
