@@ -1,24 +1,19 @@
-# One node down and one rebooted stop a whole fleet's reagents even after both are back, until every absent worker has run
+# A restart while one node was down and one had rebooted stopped a fleet's reagents until every absent worker had run
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/history/a-restart-during-a-nodes-outage-stops-a-fleets-reagents-for-good.py` shows it.
+Found by a model that tested the real programs. `testing/regressions/history/a-restart-during-a-nodes-outage-stops-a-fleets-reagents-for-good.py` shows it.
 
-No disk is lost or restored, and nothing lies. One node is down, and another reboots, as when two lose power and one is slow to return. Then either:
+**How it showed.** No disk was lost or restored, and nothing lied. The coordinator's worker restarted, and the first node stayed down for 10 s more. Once that
+was back, the coordinator still lacked "the spent keys of away", a worker that was switched off. The only way out was `--without`, which allows a second run.
 
-1. the coordinator's worker restarts, and the first node stays down for 10 s more; or
-2. nothing else happens, but the cluster has a fourth node and the first stays down for 5 minutes (`SLOW=1`).
+**Cause.** A start that could not hear the silent member turned the open question into a gap, and a gap begins a census.
 
-The host starts the missing node, which is the recipe in hosting.md, and gets the all-clear. No reagent runs on any worker of the fleet: the
-coordinator "lacks the spent keys of away", a worker that is switched off. The hub also has a pause for its owner. A third of the target's
-workers are off, some for months, so the only way out is `--without`, which allows a second run. The documents say that this state only
-waits for the node or the host. It is worse than that: it turns into a wait for every worker, which is otherwise reached by losing disks.
+**Fix.** If the worker's memo shows that its own log is whole, the manifest keeps that member, with the place where the log ended at the start. Every job
+with a key waits, as after a gap. The member's answer then gets the test that the start would have given it. Any entry beyond that place makes a gap,
+even one of this log, so a crash between feeding the member and recording its answer can hide nothing. So does its loss or replacement.
 
-Both cases fail 3 of 3. Their controls, in which the second node only restarts its process, pass 2 of 2.
+**Cost.** The owner has no pause to end meanwhile. The wait ends with the member's return or loss, or with the host's `vouch`.
 
-**Cause.** A worker names the silent member in `Manifest::unheard`. `become_leader` (journal/src/election.rs) takes that list after
-`WITNESS_PATIENCE`, and `Leader::note_awaited` (leader/restored.rs) once the member is replaced for its silence. Both turn the open question into
-a `Gap`, and the member is never asked again, although it returns with its disk and could answer. `pause_if_gap` (worker/src/machine/pauses.rs)
-then calls `doubt_books`, which begins a census in a new round.
+**Tests.** That script, and the stories `a_reagent_waits_for_the_node_that_was_down_while_another_rebooted`, which had asserted the endless wait, and
+`a_node_that_returns_after_two_starts_still_tells_of_a_clone`, with a mutant.
 
-**Elsewhere.** Every running worker that has both nodes gets the owner's pause in case 2, so one such outage reaches many labs at once.
-
-**Fix.** Keep `unheard` across a start and a change of members, and hold reagents only until that member answers or is lost. Make it a gap only then.
+**Left.** [A reboot of the coordinator's machine, or a spare node](a-coordinators-reboot-during-a-nodes-outage-stops-a-fleets-reagents.md).

@@ -7,12 +7,12 @@ mod founding;
 mod rival;
 mod scout;
 
-pub(crate) use doubts::every_mirror;
+pub(crate) use doubts::{every_mirror, still_owed};
 pub(crate) use founding::{SILENT_MIRROR_ADVICE, unheard};
 pub(crate) use rival::ask_for_proof;
 
 use crate::{
-    Result, currency,
+    Gap, Result, currency,
     leader::Leader,
     log::Log,
     manifest::{Manifest, Member, contains},
@@ -492,20 +492,20 @@ fn become_leader<D: Disk>(
     });
     let is_remembered =
         manifest.quorums().all(|set| meets_every_majority(set, remembers)) && unvouched.is_none();
-    let is_heard = doubts::unheard(&manifest, mirrors).iter().all(is_cleared);
+    let owed = still_owed(&doubts::owed(&manifest, log.last(), mirrors), &manifest, mirrors);
     (manifest.unheard, manifest.rebooted) = (None, None);
-    let is_vouched =
-        is_heard && do_awaited_remember && electorate.survivors.is_none() && is_remembered;
-    let gap = currency::gap(
-        &log.memo,
-        manifest.epoch,
-        log.last(),
-        is_vouched,
-        // A log of only its founding knows as much as a folder that has never run.
-        log.is_new()
-            || log.last().seq == 1 && ballot.term <= log.last().term + 1 && !log.was_behind(),
-        log.went_back(),
-    );
+    let is_vouched = do_awaited_remember && electorate.survivors.is_none() && is_remembered;
+    // A log of only its founding knows as much as a folder that has never run.
+    let is_new = log.is_new()
+        || log.last().seq == 1 && ballot.term <= log.last().term + 1 && !log.was_behind();
+    let is_heard = owed.as_ref().is_some_and(Vec::is_empty);
+    let (memo, epoch) = (&log.memo, manifest.epoch);
+    let gap =
+        currency::gap(memo, epoch, log.last(), is_vouched && is_heard, is_new, log.went_back());
+    // This copy's own log is whole, so their word is as good later, if it comes before they are fed.
+    manifest.late =
+        owed.filter(|_| is_vouched && gap == Some(Gap::Foreign) && manifest.gap.is_none());
+    let gap = gap.filter(|_| manifest.late.is_none());
     manifest.gap = manifest.gap.max(gap);
     let mut founders = Vec::new();
     // What such a log calls queued may have run.

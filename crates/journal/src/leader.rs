@@ -194,6 +194,7 @@ impl Leader {
             self.advance_membership(&manifest, log, mirrors);
         }
         self.note_awaited(log, mirrors);
+        self.hear_late_witnesses(log, mirrors);
         let manifest = log.manifest().cloned().unwrap_or_default();
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();

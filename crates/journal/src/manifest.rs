@@ -5,6 +5,7 @@ use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, Hash, PublicKeys,
     handover::{Set, SetId},
+    mirror::Position,
     policy::{Policy, Rules, Seat, Version},
 };
 
@@ -52,7 +53,22 @@ pub(crate) struct Manifest {
     /// A member may have forgotten a left cancel, and the others have yet to be read.
     #[n(20)]
     pub left_doubt: Option<LeftDoubt>,
+    /// Members that were unheard at an earlier start, and can still rule out a gap.
+    #[n(24)]
+    pub late: Option<Vec<LateWitness>>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct LateWitness {
+    #[n(0)]
+    pub member: Address,
+    /// Where the log ended at that start. Whatever the member has beyond it may be another copy's.
+    #[n(1)]
+    pub end: Position,
+    /// As [`Manifest::rebooted`] then was.
+    #[n(2)]
+    pub rebooted: Option<Vec<Address>>,
 }
 
 /// The graver is the greater.

@@ -2,10 +2,10 @@
 
 use super::{SILENT_MIRROR_ADVICE, WITNESS_PATIENCE};
 use crate::{
-    manifest::{Manifest, Member},
-    mirrors::Mirrors,
+    manifest::{LateWitness, Manifest, Member},
+    mirrors::{Mirrors, knows},
 };
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, mirror::Position};
 use std::collections::BTreeSet;
 
 /// Every member that is not lost, if one doubts its store. Otherwise those that an earlier doubt
@@ -20,10 +20,53 @@ pub(super) fn witnesses(manifest: &Manifest, mirrors: &Mirrors) -> Vec<Member> {
 
 /// The members whose word must rule out that a reboot has hidden a restore, unless the host's has.
 pub(super) fn unheard<'a>(manifest: &'a Manifest, mirrors: &Mirrors) -> &'a [Address] {
+    manifest
+        .unheard
+        .as_deref()
+        .filter(|_| !are_vouched(&manifest.rebooted, mirrors))
+        .unwrap_or_default()
+}
+
+fn are_vouched(rebooted: &Option<Vec<Address>>, mirrors: &Mirrors) -> bool {
     let is_vouched =
         |&it: &Address| mirrors.peers.state(it).is_some_and(|it| it.is_vouched.is_some());
-    let is_settled = manifest.rebooted.as_ref().is_some_and(|all| all.iter().all(is_vouched));
-    manifest.unheard.as_deref().filter(|_| !is_settled).unwrap_or_default()
+    rebooted.as_ref().is_some_and(|all| all.iter().all(is_vouched))
+}
+
+/// Those whose word a start needs, if its log ends at `end`.
+pub(super) fn owed(manifest: &Manifest, end: Position, mirrors: &Mirrors) -> Vec<LateWitness> {
+    let new = |&member| LateWitness { member, end, rebooted: manifest.rebooted.clone() };
+    manifest
+        .late
+        .iter()
+        .flatten()
+        .cloned()
+        .chain(unheard(manifest, mirrors).iter().map(new))
+        .collect()
+}
+
+/// Those of `owed` that have yet to answer. `None` if one of them cannot rule out another copy.
+pub(crate) fn still_owed(
+    owed: &[LateWitness],
+    manifest: &Manifest,
+    mirrors: &Mirrors,
+) -> Option<Vec<LateWitness>> {
+    let mut open = Vec::new();
+    for witness in owed.iter().filter(|it| !are_vouched(&it.rebooted, mirrors)) {
+        let LateWitness { member, end, .. } = *witness;
+        match mirrors.peers.state(member).filter(|_| mirrors.peers.is_answering(member)) {
+            // Even if it is from a later term of this log, which may have overwritten another copy's.
+            Some(it) if knows(it) && (it.last.term, it.last.seq) > (end.term, end.seq) => {
+                return None;
+            }
+            Some(_) => {}
+            None => {
+                manifest.members.iter().find(|it| it.address == member && !mirrors.is_lost(it))?;
+                open.push(witness.clone());
+            }
+        }
+    }
+    Some(open)
 }
 
 /// What a start still waits for, if it would have a gap for want of these members' word.

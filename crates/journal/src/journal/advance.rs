@@ -31,7 +31,16 @@ impl<D: Disk> Journal<D> {
         if witnesses.is_empty() && manifest.left_doubt.is_some() {
             witnesses.extend(self.mirrors.unread(manifest));
         }
-        (!witnesses.is_empty()).then(|| every_mirror(witnesses))
+        (!witnesses.is_empty()).then(|| every_mirror(witnesses)).or_else(|| self.possible_gap())
+    }
+
+    /// What it waits for, while a member that was silent at a start may yet show a [gap](Self::gap).
+    pub fn possible_gap(&self) -> Option<String> {
+        let manifest = self.log.manifest()?;
+        let late = manifest.late.as_ref()?;
+        Some(every_mirror(
+            manifest.active().filter(|m| late.iter().any(|it| it.member == m.address)),
+        ))
     }
 
     /// Call it once all that follows from [`Self::gap`] has been appended.

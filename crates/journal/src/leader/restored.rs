@@ -8,6 +8,7 @@
 use super::Leader;
 use crate::{
     Gap,
+    election::still_owed,
     log::Log,
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, has_gone_back, has_majority, is_past, is_sealed, knows},
@@ -120,6 +121,18 @@ impl Leader {
         let next =
             Manifest { awaited, unheard, rebooted, left_doubt, gap, ..Manifest::clone(&manifest) };
         log.append_manifest(self.term(), next);
+    }
+
+    /// Takes the word of the members that were silent at a start. Call it before any is fed.
+    pub(super) fn hear_late_witnesses<D: Disk>(&self, log: &mut Log<D>, mirrors: &Mirrors) {
+        let Some(manifest) = log.manifest().cloned() else { return };
+        let Some(owed) = &manifest.late else { return };
+        let open = still_owed(owed, &manifest, mirrors);
+        if open.as_ref() != Some(owed) {
+            let gap = manifest.gap.max(open.is_none().then_some(Gap::Foreign));
+            let late = open.filter(|it| !it.is_empty());
+            log.append_manifest(self.term(), Manifest { late, gap, ..Manifest::clone(&manifest) });
+        }
     }
 
     /// Whether it had this log when it was restored, and has yet to be level and counted.

@@ -219,6 +219,9 @@ impl<D: Disk> Gate<'_, D> {
         let changed = self.worker.awaits_force(job).map(Obstacle::TaskChanged);
         changed
             .or_else(|| pause.map(Obstacle::paused))
+            .or_else(|| {
+                self.worker.journal.possible_gap().filter(|_| has_key()).map(Obstacle::Proof)
+            })
             .or_else(|| self.of_doubt(job))
             .or_else(|| self.of_coordinator(job))
     }

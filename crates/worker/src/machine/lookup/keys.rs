@@ -65,7 +65,7 @@ impl<D: Disk> Worker<D> {
 
     /// Until the owner has looked into a gap, any key may have run before.
     pub(in crate::machine) fn may_have_lost_keys(&self) -> bool {
-        self.open_gap().is_some()
+        self.open_gap().is_some() || self.journal.possible_gap().is_some()
     }
 
     /// Whether the job's key may stand for another that has been consumed, or may yet be. A cancel

@@ -212,10 +212,41 @@ fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result
             story.world.run_for(60 * SECOND)?;
         }
         assert!(story.state(other).is_some() && story.state(reagent).is_none());
+        let later = story.submit("quick", "R");
+        story.world.run_for(60 * SECOND)?;
+        assert_eq!([reagent, later].map(|it| story.state(it).is_none()), [true, restarts]);
         story.world.nodes[1].deaf_until = Duration::ZERO;
         story.world.run_for(120 * SECOND)?;
-        // A new term has erased whatever the node could have shown.
-        assert_eq!(story.state(reagent).is_none(), restarts);
+        assert!(story.state(reagent).is_some() && story.state(later).is_some());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_returns_after_two_starts_still_tells_of_a_clone() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
+    story.world.nodes[2].deaf_until = Duration::MAX;
+    story.world[WORKER].paused_until = Duration::MAX;
+    story.world.hang_up(WORKER);
+    story.world.install(1, site);
+    story.world.run_for(10 * SECOND)?;
+    story.run_reagent("FC1")?;
+    story.world.remove_copy(1);
+    story.world.nodes[1].deaf_until = Duration::MAX;
+    story.roll_back(0, &disk, Stop::PowerLoss);
+    story.world.nodes[2].deaf_until = Duration::ZERO;
+    story.world.resume(WORKER);
+    for _ in 0..2 {
+        story.world.run_for(60 * SECOND)?;
+        story.world.stop(WORKER, Stop::Kill);
+    }
+    let job = story.submit("reagent", "FC2");
+    for pauses in [0, 1] {
+        story.world.run_for(60 * SECOND)?;
+        assert_eq!(story.world.status(0).map(|it| it.pauses.len()), Some(pauses));
+        assert!(story.state(job).is_none());
+        story.world.nodes[1].deaf_until = Duration::ZERO;
     }
     Ok(())
 }
