@@ -52,3 +52,6 @@ So we take it for a queue that grew under overload. The lock was not timed.
 
 `rot_in_every_copy_is_repaired_from_the_others` passed 400 of 400 runs on a busy machine. `rsync-with-delete-runs-a-keyless-row-again` passed in 2 of 8 runs,
 probably because `-u` keeps the segment's spare copy if a second has ended meanwhile. Without `-u` it failed in all 8.
+
+All scripts then ran once on 4a0990b3, 12 at a time beside builds: 998 passed, and the 55 open bugs showed for their listed reasons.
+One failed, which tests a fix to Python's package that the installed one still lacked.
