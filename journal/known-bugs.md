@@ -12,7 +12,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | What happens | End |
 |---|---|
 | `rsync` or `cp` puts an older outbox over a newer one, or cloned machines overwrite each other's. | [Fixed](names-for-contents.md). |
-| `rsync --delete` takes requests out of a home, and keyless work runs again. | **Open.** A file outside the home could notice it. [Script](../testing/regressions/limits/rsync-with-delete-runs-a-keyless-row-again.py). |
+| `rsync --delete` takes requests out of a home, and keyless work runs again. | [Fixed](bugs/rsync-with-delete-runs-a-keyless-row-again.md) where the disk has extended attributes. Elsewhere it is **open**, with no script. |
 | An outdated list of tasks lets a home send a reagent to a second worker. | [Fixed](bugs/a-left-reagent-runs-on-two-workers-by-an-old-card.md). |
 | A single keyed job that is open on one worker goes to a second. | [Fixed](bugs/an-open-keyed-job-goes-to-a-second-worker.md). |
 | Two homes send one key to workers that share no fleet. | **No fix known.** Nobody sees both requests. [Script](../testing/regressions/limits/a-key-runs-on-two-workers-that-share-no-fleet.py). |
@@ -20,8 +20,8 @@ should hold, and so fails. It may show only one of its row's cases.
 | A person asks for a second run, as by `--again`, `forget-keys`, `fleet free`, `--without` or a wrong `vouch`. Or a task repeats its own effect. | Allowed by the brief. No accepted job starts twice. |
 | A worker and all its mirrors go back to snapshots, and reboot. | **No fix known.** Every witness has gone back. [Script](../testing/regressions/limits/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py). |
 | A worker's disk is lost or restored while a mirror lies, or has gone back with its memory. | **No fix known.** No honest witness is left. [Script](../testing/regressions/limits/a-mirror-that-went-back-unseen-lets-a-key-run-twice.py). |
-| A mirror's old disk returns to a machine that has not rebooted, or its clone runs only while it is off. | **Open.** No script. |
-| Two copies of a worker both run a job without `require_key`, after mirrors were lost or restored. | **Open.** [Script](../testing/regressions/limits/two-copies-run-a-job-that-is-no-reagent-twice.py). With one mirror restored and rebooted, the job waited instead. |
+| A mirror's old disk returns to a machine that has not rebooted, or its clone runs only while it is off. | **Open.** [Script](../testing/regressions/limits/a-mirrors-old-disk-returns-to-its-running-machine.py). |
+| Two copies of a worker both run a job without `require_key`, after mirrors were lost or restored. | [Fixed](bugs/two-copies-run-a-job-that-is-no-reagent-twice.md) for jobs with a key. For others it is **open.** [Script](../testing/regressions/limits/two-copies-run-a-job-that-is-no-reagent-twice.py). |
 | Two mirrors are lost in a handover, and the worker is later restored while its new set is silent. | **Open.** No script. [The model](handover-model.md) has a trace. |
 | A whole-disk clone starts a job on the instrument that its cut-off original still drives. | **No fix known.** It cannot tell that from a reboot. [Script](../testing/regressions/limits/a-cloned-machine-drives-its-cut-off-originals-instrument.py). |
 | At a fleet's upgrade from 0.4.0, the relay hides a worker whose ticket was withdrawn, and its keys run again. | Fixed. [Script](../testing/regressions/fleet/upgrade-misses-a-worker-whose-ticket-was-withdrawn.py). |
@@ -29,7 +29,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | A restart, with no such command, adds `require_key` or a `fleet` line. Earlier keys can run elsewhere until their upload. | **Open.** [Script](../testing/regressions/limits/a-key-runs-again-after-a-start-has-added-require-key.py). |
 | The coordinator's host goes back while a mirror lies or is old unseen, and gives out spent keys. | **Open.** No script. |
 | Two spellings of a key differ by more than eight zeros. | Fixed. [Script](../testing/regressions/limits/a-key-that-lost-nine-zeros-runs-twice.py). |
-| They differ by over 24 zeros inside other text, or by over 8 around several numbers. | **Open.** No script. |
+| They differ by over 24 zeros inside other text, or by over 8 around several numbers. | Fixed on one worker. Across a fleet it is **open.** [Script](../testing/regressions/limits/a-key-that-lost-many-zeros-runs-on-a-second-worker.py). |
 | An earlier release's key, such as `fC3x` or `40.000`, is respelt. | **No fix known.** Only its hash is left. No script. |
 
 ## A loss
@@ -40,7 +40,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | `worker retire` and `stop --wait` count a copy that has rotted. | [Fixed](bugs/one-flipped-bit-passes-retire-and-the-all-clear.md). |
 | The all-clear counts such a copy until something reads it. A drain no longer does. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
 | A dishonest mirror gives another false pieces, which count as a copy. | **Open.** No script. |
-| Until it has a third copy, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open.** [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
+| Until it has a third copy, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open**, but [narrowed](bugs/a-small-result-is-lost-while-a-third-mirror-lives.md). [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
 | Two restored former members confirm a slow worker's commit, which is then lost with its disk. | **Open.** No script. |
 | A mirror takes damage after a power cut for a torn write, and goes back by one sync. | **Open.** No script. |
 | A backup from before a move to a lab's own mirrors cannot find them once the relay has lost every disk. | **Open.** No script. |
@@ -58,20 +58,20 @@ should hold, and so fails. It may show only one of its row's cases.
 
 | What happens | End |
 |---|---|
-| Under load, expired requests ran after a worker's clock had jumped ahead and back. | **Open.** No script. A deadline just before where a jump landed is forgiven the whole jump, which probably explains [those runs](test-runs.md). |
+| Under load, expired requests ran after a worker's clock had jumped ahead and back. | [Not reproduced](bugs/expired-requests-seem-to-run-after-a-clock-takes-back-a-jump.md) in the simulator. The original runs were not traced. |
 | A host hides time, and a worker's clock goes back. Requests are then accepted that much too late. | **Open.** No script. |
 | A worker forgives only its clock's last jump, so left jobs are refused as expired. | [Fixed](bugs/slow-clock-that-is-put-right-voids-left-jobs-and-cancels.md). |
 | So they are after a jump that is put right only after a restart. | **Open.** No script. It was not tried after the fixes to clocks. |
 | A job succeeds after its files were written, deleted or restored under it, as by plain `cp` or within 100 ms. | **No fix known.** Linux does not tell an unprivileged shim who wrote. [Script](../testing/regressions/limits/a-restore-with-plain-cp-succeeds.py). |
-| A restore goes unseen in a job with too many files, or with no inotify instance. | **Open.** [Script](../testing/regressions/limits/a-restore-goes-unseen-beyond-the-watch.py). |
+| A restore goes unseen in a job with too many files, or with no inotify instance. | [Fixed](bugs/a-restore-goes-unseen-beyond-the-watch.md) if a file gets shorter. Otherwise it is **open**, with no script. |
 | A job succeeds with lines missing after its run folder was renamed and renamed back. | [Fixed](bugs/a-run-folder-that-is-renamed-back-succeeds-with-lines-missing.md). |
 | A job succeeds after SIGTERM to a compressor behind a shell's pipe, or after a daemon was stopped with one of `outputs` open. | [Fixed](bugs/a-terminated-compressor-succeeds-with-an-empty-file.md). |
-| An outsider's SIGTERM to another writer passes for the task's own. The outcome names that writer. | **No fix known.** The shim cannot learn who signalled. No script. |
+| An outsider's SIGTERM to another writer passes for the task's own. The outcome names that writer. | **Open.** [A seccomp listener](bugs/a-helper-that-inherits-a-pipe-fails-a-sound-job.md) could tell, and was not built. No script. |
 | A writer with a listed daemon's name is stopped, and `outputs` does not name its file. | Fixed. [Script](../testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py). |
 | A background helper crashes, its shell reaps it, and the job succeeds. | **No fix known.** Only the shell learns how it ended. [Script](../testing/regressions/limits/failed-helper-that-the-shell-reaps-succeeds.py). |
 | A shutdown reaches a task before its shim, and the cut run succeeds. | **No fix known.** The unit lets jobs finish while systemd stops, so asking it tells nothing. [Script](../testing/regressions/limits/shutdown-that-reaches-the-task-first-succeeds.py). |
 | A task hides a failure behind exit code 0. A result lacks special files, outside links and scratch. | Allowed by the brief. The first is outside the broker, and the outcome tells of the second. |
-| A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **No fix known.** The shim cannot learn who signalled, or whether a helper has finished. [Script](../testing/regressions/limits/term-then-kill-of-a-helpers-group-fails-the-job.py). |
+| A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **Open.** That listener could tell who signalled, but not whether a helper has finished. [Script](../testing/regressions/limits/term-then-kill-of-a-helpers-group-fails-the-job.py). |
 | A sound task that returns to a checkpoint, or remakes its folder, is `interrupted`. | **No fix known.** Its own writes look like a restore. [Script](../testing/regressions/limits/a-task-that-returns-to-a-checkpoint-is-interrupted.py). |
 | A restore of a worker's folder interrupts jobs whose run folder lies inside it. | Allowed by the brief. The outcome is true. |
 | After the loss of a worker's disk and most mirrors, a job can get a second outcome. | **Open.** No script. |
@@ -126,7 +126,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | One node is down, and another reboots in good order. Reagents, starts and results wait. | **Open.** [Script](../testing/regressions/limits/a-reboot-while-one-node-is-down-stops-fleets-and-revocations.py). |
 | The same follows a power cut of that node. | **No fix known.** It looks like a restore. No script. |
 | Mirrors seal a journal that they already lack the room to hand over. | [Fixed](bugs/full-mirrors-seal-a-journal-that-they-cannot-hand-over.md). |
-| A disk fills just after a seal, and nothing commits until it has room. | **Open.** No script. The seeds 9104787 and 9106907 showed such a wait before that fix. |
+| A disk fills just after a seal, and nothing commits until it has room. | [Fixed](bugs/a-set-stays-sealed-for-good.md) for members that lack under 64 KiB. Otherwise it is **open**, with no script. |
 | Mirrors hand a journal to one that its owner declared dead, and repair none while a member is silent. | **Open.** No script. |
 | No all-clear comes for a short journal of 0.4.0, a mixed set of mirrors, a cluster of two, or a restored former member. | **Open.** No script. |
 | A holder that missed a compaction serves no large result until its worker is back. | [Fixed](bugs/a-holder-that-missed-a-compaction-blocks-a-repair.md). |
@@ -173,23 +173,22 @@ should hold, and so fails. It may show only one of its row's cases.
 These are open, and have no script.
 
 - Items that are already stranded on retired mirrors are not swept.
-- A worker that is forced to leave its fleet can say "it never will" before its key is freed.
 - A sole administrator whose only file of the fleet is damaged is locked out.
 - On a tight disk, restoring a worker and its quorum during an upload loses the bytes that were given back. The job is `interrupted`.
 - A client's clock that steps ahead by over 5 minutes stretches a request's deadline.
-- `fleet cancel` with a left job's first ID misses it once the worker has accepted its extension.
 - Under `rsync --inplace`, two loads each ran one job twice, of 1,111 and 807. Seven traced loads did not. The load's own retries may be the cause.
 - A client that stays open across `rotate-key` can save its old card, and `--leave` is then refused until the worker is reached.
+- A short job's dropped write that leaves no hole, or is on ZFS, goes unseen.
+- After a reboot, a moved worker waits for a silent former share.
+- A set of mirrors that its worker or an older mirror sealed takes no left item while a member is down. A story pins that refusal.
+- A recovery's output is lost if its folder is deleted before any start.
+- A segment of a home that had no copy before 0.5.0 can still be replaced by half a copy.
+- In the seed 22002490, a recovered worker waits for a mirror whose disk was replaced long ago, until its owner declares that dead.
 
-## What the latest fixes leave
+## Leads that nobody has traced
 
-None of these has a script. [A patch](three-client-mends.patch) has three mends of the client, which have passed only their own scripts and three others.
-
-- A short job's dropped write that leaves no hole, or is on ZFS, still goes unseen. An ordinary sparse file now costs a sync of the whole disk.
-- After a reboot, a moved worker still waits for a silent former share. Nobody has tried to make it pass over a share that has its results.
-- An account that an earlier release had ended still passes a worker on by the name `owner`.
-- A node may forget at a restart that another was added. Items left in a handover were not tried with mixed releases.
-- `handle_delayed` sends progress with no reason, which may clear a client's reason for a moment.
-- In `batch`, a failed row's exit code may hide an unsent row's.
-- `holders_with_most_of_a_result_are_waited_for_through_a_stall` failed in one draft, and was not traced.
-- Six scripts about revocations, left cancels and lost mirrors rely on a job of 4 to 8 s to outlast their set-up.
+- A keyless job whose `--out` failed under an earlier release ran again after the upgrade. The earlier `jobs` seems to have marked it as seen.
+- ddc48bfc's `worker recover` wins a term on an upgraded journal before it fails as too old, which may fence a live worker.
+- Under load, a few `key_taken` and `ambiguous_job` errors came for keys with one kind of work, probably beside a pending cancel.
+- The keys `r-100000` and `r-1e+05`, as R spells that number, both run. R's `NA` passes for a string.
+- `worker export` loses `started_at` and `exited_at` after `delete`.
