@@ -20,7 +20,8 @@ const NOTES: [&str; 4] = ["note", "notes", "comment", "comments"];
 pub struct Record {
     pub number: usize,
     pub cells: Vec<String>,
-    /// The first cell with padding before its quote, which then is text and holds nothing together.
+    /// The first cell with padding before its quote, which then is text and holds nothing together,
+    /// or with text after its closing quote.
     pub misquoted: Option<usize>,
 }
 
@@ -364,9 +365,29 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = Record> {
         let is_misquoted = |cell: &str| {
             cell.starts_with(is_padding) && cell.trim_start_matches(is_padding).starts_with('"')
         };
-        let misquoted = record.iter().position(is_misquoted);
+        let misquoted = record
+            .iter()
+            .position(is_misquoted)
+            .or_else(|| overrun_quote(text.get(start..)?, separator.into()));
         Record { number, cells: record.iter().map(trim).collect(), misquoted }
     })
+}
+
+/// The cell of the first record that goes on after its closing quote. The reader would join the two parts.
+fn overrun_quote(text: &str, separator: char) -> Option<usize> {
+    let (mut rest, mut cell) = (text.trim_start_matches(['\r', '\n']), 0);
+    loop {
+        let is_quoted = rest.starts_with('"');
+        // A doubled quote closes the cell and opens it again.
+        while let Some(inside) = rest.strip_prefix('"') {
+            rest = inside.split_once('"')?.1;
+        }
+        let (tail, next) = rest.split_at(rest.find([separator, '\r', '\n']).unwrap_or(rest.len()));
+        if is_quoted && !tail.chars().all(is_padding) {
+            return Some(cell);
+        }
+        (rest, cell) = (next.strip_prefix(separator)?, cell + 1);
+    }
 }
 
 /// Includes what cannot be seen, and would make a key differ from the one that was meant.

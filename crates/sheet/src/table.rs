@@ -14,8 +14,7 @@ const TOTALS: [&str; 3] = ["total", "totals", "grand total"];
 /// A row that someone meant to comment out must not run, least of all under another key.
 const OTHER_COMMENT_MARKS: [&str; 3] = ["//", ";", "%"];
 const LINE_BREAK: &str = "the cell holds a line break, or a quote that is never closed";
-const MISQUOTED: &str =
-    "a space comes before its quote, so the quotes would be part of it; remove the space";
+const MISQUOTED: &str = "a space comes before its quote, or text after its closing one; remove the space, or write a quote within a value as two";
 
 pub fn read(
     text: &str,

@@ -317,6 +317,11 @@ fn a_doubtful_row_is_never_read_in_some_other_way() {
         ("key,sample\n1e+05,a", named, "row 2, column key: 1e+05 is a long number"),
         ("key,sample\n1.23457E12,a", named, "row 2, column key: 1.23457E12 is a long number"),
         ("sample, key\na, \"FC1\"", named, "row 2, column key: a space comes before its quote"),
+        (
+            "sample,key\n\"5\\\" tube\",FC1",
+            named,
+            "row 2, column sample: a space comes before its quote, or text after",
+        ),
         ("sample, \"key\"\na, FC1", named, "row 1, column 2: a space comes before its quote"),
         ("key,sample\nF\u{421}2,a", named, "row 2, column key: the key looks like \"FC2\""),
         ("task,key,sample\nrun,r7,a\nspend,r7,a", "--worker seq", "row 3, column key: row 2 gives"),

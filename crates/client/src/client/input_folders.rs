@@ -50,6 +50,18 @@ impl InputFolders {
     }
 }
 
+/// Fails if the input holds the home, which has the user's secret key and changes with every job.
+pub fn refuse_home(path: &Path, home: &Path) -> Result<()> {
+    let Ok(input) = path.canonicalize() else { return Ok(()) };
+    if home.canonicalize().at(home)?.starts_with(input) {
+        let why = format!(
+            "{path:?} holds your home {home:?}, with your secret identity; send a folder that does not"
+        );
+        return Err(Error::Inputs(why).into());
+    }
+    Ok(())
+}
+
 fn inside(path: &Path, input: &Path, advice: &str) -> Error {
     Error::Inputs(format!(
         "the result would be saved in {path:?}, inside the input {input:?}, so a repeat of \

@@ -441,7 +441,11 @@ impl Client {
     ) -> Result<(Inputs, u64)> {
         let shared = self.0.clone();
         on_thread(move || {
+            let refuse_home =
+                |path: &Path| super::input_folders::refuse_home(path, shared.home.dir());
+            files.values().try_for_each(|path| refuse_home(path))?;
             let inputs = Inputs::scan(files)?;
+            inputs.links().try_for_each(refuse_home)?;
             if let Some(out) = out {
                 inputs.links().try_for_each(|link| shared.input_folders.add(link, &out))?;
             }
