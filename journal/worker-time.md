@@ -14,8 +14,5 @@ and only a start asked the mirrors. The options were reasoned, and the last was 
 A client's own clock that steps ahead can still stretch a deadline. It looks just like a machine that was paused, whose requests would otherwise
 be born expired. So only the first 5 minutes of such a step are taken off.
 
-Mirrors whose clocks gain look like a pause too, and a job that was accepted just then was cancelled. Asking the mirrors before each acceptance would cost
-every receipt a round trip. The client that made the request [now vouches for it](bugs/nodes-that-gain-four-minutes-cancel-a-fresh-reagent.md), and only if it is held.
-
 A sole mirror was at first believed for only 15 minutes, to keep one wrong node from expiring requests. That ran expired ones after a night's pause.
 Waiting without catching up would stop all work under a wrong node, so a running worker now believes it. A start still does not.

@@ -90,10 +90,6 @@ pub enum ClientMessage {
     /// [`WorkerMessage::Released`].
     #[n(24)]
     Release(#[n(0)] JobId, #[n(1)] GrantId, #[n(2)] Option<Vec<Permit>>),
-    /// The job's receipt came before its deadline, by the clocks of the client that made it. Answered,
-    /// once committed, by [`WorkerMessage::InTime`].
-    #[n(32)]
-    InTime(#[n(0)] JobId),
     /// From a worker: a ticket, and a job whose outcome it may read. Answered by
     /// [`WorkerMessage::Loan`] once that job has ended.
     #[n(27)]
@@ -237,9 +233,6 @@ pub enum WorkerMessage {
     /// Answers [`ClientMessage::Request`] for one that never became a job, with the job that it repeats, if any.
     #[n(31)]
     Settled(#[n(0)] JobId, #[n(1)] Option<JobId>),
-    /// The job is not held for its deadline. It may be suspended for another reason.
-    #[n(32)]
-    InTime(#[n(0)] JobId),
 }
 
 /// What a client needs before it signs a request.

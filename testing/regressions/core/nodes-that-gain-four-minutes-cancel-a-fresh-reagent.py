@@ -5,7 +5,7 @@ from steps import *
 CONTROL = bool(os.environ.get("CONTROL"))  # They stay slow.
 
 
-def send(verb):
+def case_a_fresh_request_with_a_short_ttl():
     rig = Rig(relays=3)
     fake, set_nodes_clocks = wall_clock(rig, "-240")
     spawn = rig.spawn
@@ -14,22 +14,13 @@ def send(verb):
         rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "spend", "tag=warm")
         set_nodes_clocks("-240" if CONTROL else "+0")
-        words = ["w", "reagent", "tag=FC1", "--key", "FC1", "--wait", "60s"]
-        first = rig.job(verb, *words, "--ttl", "2m")
-        first = rig.job("wait", first["job"], "--wait", "60s")
-        repeat = rig.job("run", *words)
+        words = ["run", "w", "reagent", "tag=FC1", "--key", "FC1", "--wait", "60s"]
+        first = rig.job(*words, "--ttl", "2m")
+        repeat = rig.job(*words)
         need(
             first["state"] == "succeeded",
             f"a request with --ttl 2m is {first['state']}: {first['note']}. Its repeat is {repeat['state']}",
         )
-
-
-def case_a_fresh_request_with_a_short_ttl():
-    send("run")
-
-
-def case_a_command_that_ends_at_the_receipt():
-    send("submit")
 
 
 main(globals())

@@ -127,7 +127,6 @@ impl Shared {
         let (now, mut state) = (Now::system(), self.state());
         state.waker = Some(cx.waker().clone());
         let searches_ended = state.core.searches_ended();
-        let was_vouching = state.core.vouching_to().next().is_some();
         for turn in 1..=TURN {
             let Poll::Ready(event) = link.poll_recv(cx) else { break };
             if !matches!(event, LinkEvent::Delivery(_)) {
@@ -152,7 +151,6 @@ impl Shared {
         }
         if state.unsaved.iter().any(|record| matches!(record, Record::Job(_, Fact::Reported)))
             || state.core.searches_ended() != searches_ended
-            || was_vouching
         {
             self.link_news.notify_waiters();
         }

@@ -160,14 +160,8 @@ impl Client {
         }
     }
 
-    /// Waits a little for workers to hear what they accepted in time, and what was collected.
+    /// Waits a little for workers to hear what was collected.
     pub(super) async fn finish_reports(&self) {
-        let workers = std::collections::BTreeSet::from_iter(self.state().core.vouching_to());
-        let vouch = |worker| {
-            let has_heard = move |it: &State| it.core.vouching_to().all(|to| to != worker);
-            self.briefly(worker, self.on_link_news(move |state| has_heard(state).then_some(())))
-        };
-        join_all(workers.into_iter().map(vouch)).await;
         // This also waits for a turn that is under way.
         if self.state().has_collected {
             self.collect_handed().await;

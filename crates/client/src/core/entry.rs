@@ -59,8 +59,6 @@ pub struct Entry {
     pub recalled: bool,
     /// Whether its receipt first came to this process. It is not saved.
     pub is_receipt_new: bool,
-    /// Whether this process made it, had its receipt within its lifetime, and has yet to say so. It is not saved.
-    pub(super) is_timely: bool,
     pub hint: Option<Hint>,
     /// The worker's own words on what holds the job up. They last until the next hint.
     pub waiting: Option<Delay>,

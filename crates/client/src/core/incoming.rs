@@ -145,9 +145,7 @@ impl Core {
             _ => false,
         };
         self.answer_queries(worker, is_asked, || WorkerMessage::Statement(signed.clone()));
-        let is_timely = self.entry(worker, job).is_some() && self.timely.handle_statement(job, now);
         let Some(entry) = self.entry(worker, job) else { return };
-        entry.is_timely |= is_timely && is_receipt;
         // An outcome that overtook its receipt waits for it, or the job's proof would lack one.
         if matches!(statement.verdict, Verdict::Ended(_))
             && entry.receipt.is_none()
@@ -175,7 +173,6 @@ impl Core {
         if self.is_tracked(job) {
             self.settle(job, true);
         }
-        self.vouch_if_held(worker, job);
     }
 
     fn handle_card(&mut self, worker: Address, number: u64, mut card: Card, now: Now) {
@@ -228,7 +225,6 @@ impl Core {
         if self.hint(worker, job, hint).is_some_and(|entry| has_started && !entry.running) {
             self.save(Record::Job(job, Fact::Running));
         }
-        self.vouch_if_held(worker, job);
     }
 
     /// The worker has no record, which proves nothing. The request or its key gets a signed answer.
@@ -302,7 +298,6 @@ impl Core {
         let Some(peer) = self.peers.get_mut(&worker) else { return };
         for (id, _) in peer.queries.extract_if(.., |_, query| is_asked(query)) {
             peer.refresh.handle_answer(id);
-            self.timely.handle_answer(id);
             self.events.push_back(Event::Answer(id, answer()));
         }
     }
@@ -311,7 +306,6 @@ impl Core {
 fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
     match (question, reply) {
         (ClientMessage::Tasks, WorkerMessage::Tasks(_))
-        | (ClientMessage::InTime(_), WorkerMessage::Unsupported(_))
         | (ClientMessage::Join(_), WorkerMessage::Card(0, _))
         | (
             ClientMessage::Join(_) | ClientMessage::Rotate(..) | ClientMessage::Delete(_),
@@ -325,7 +319,6 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))
         | (ClientMessage::Request(job), WorkerMessage::Settled(of, _))
-        | (ClientMessage::InTime(job), WorkerMessage::InTime(of))
         | (ClientMessage::Release(job, ..), WorkerMessage::Released(of, _)) => job == of,
         (ClientMessage::Introduce(_), WorkerMessage::Card(_, card)) => !card.wants_keys,
         (ClientMessage::Rotate(_, keys, ..), WorkerMessage::Rotated(address)) => {

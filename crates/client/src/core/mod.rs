@@ -39,7 +39,6 @@ mod plan;
 mod record;
 mod repeats;
 mod seen;
-mod timely;
 
 pub use abridged::Abridged;
 pub use book::{Book, Pinned};
@@ -104,7 +103,6 @@ pub struct Core {
     attachments: attachments::Attachments,
     /// The wall clock when this core first made a request.
     started_ms: Option<u64>,
-    timely: timely::Timely,
     searches_ended: u64,
     last_query: u64,
     commands: VecDeque<LinkCommand>,
@@ -179,7 +177,6 @@ impl Core {
             news: Default::default(),
             attachments: Default::default(),
             started_ms: None,
-            timely: Default::default(),
             searches_ended: 0,
             last_query: 0,
             commands: VecDeque::new(),

@@ -278,7 +278,6 @@ impl Core {
                 return Err(fail(PlanError::TooLarge));
             }
             let job = Request::id_of(&body);
-            self.timely.note_made(job, lifetime_ms.unwrap_or(DEFAULT_LIFETIME_MS), now);
             planned_readers.insert(job, request.readers.clone());
             insisted.extend((again && keyed && request.task().is_some()).then_some(job));
             let earlier = planned.insert(name.or(shortest).unwrap_or(work), job);

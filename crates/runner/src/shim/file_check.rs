@@ -81,6 +81,7 @@ fn state_of(path: &Path) -> Option<FileState> {
     let found = path.symlink_metadata().ok().filter(|it| it.is_file() || it.is_dir())?;
     Some(FileState {
         is_folder: found.is_dir(),
+        inode: found.ino(),
         bytes: found.len(),
         born: found.created().ok().map(since_1970),
         modified: since_1970(found.modified().ok()?),

@@ -45,6 +45,7 @@ pub enum Change {
 #[derive(Debug, Clone, Copy)]
 pub struct FileState {
     pub is_folder: bool,
+    pub inode: u64,
     pub bytes: u64,
     /// Some file systems do not say.
     pub born: Option<Duration>,
@@ -311,7 +312,9 @@ impl History {
             return None;
         };
         // One that was only renamed, and renamed back, is the original.
-        let is_copy = if born == last.born { self.is_written } else { state.is_copy() };
+        // A poll cannot tell a write from a rename, and files of one tick have one birth time.
+        let is_same = born == last.born && (!self.is_polled || state.inode == last.inode);
+        let is_copy = if is_same { self.is_written } else { state.is_copy() };
         // No copy ends shorter than it was on the way, so that was a version, closed or not.
         let cut = self.peak.filter(|peak| (1..peak.bytes).contains(&bytes));
         let newest = self.outdated_before.max(cut.map(|it| it.modified).unwrap_or_default());
@@ -353,8 +356,14 @@ fn no_order_of_changes_and_looks_rewinds_a_file_whose_time_only_rises() {
     for order in 0..choices.len().pow(STEPS) {
         let (mut now, mut changes) = (Duration::ZERO, Vec::new());
         let mut rewinds = Rewinds::new(now);
-        let mut file =
-            FileState { is_folder: false, bytes: 9, born: Some(now), modified: now, changed: now };
+        let mut file = FileState {
+            is_folder: false,
+            inode: 1,
+            bytes: 9,
+            born: Some(now),
+            modified: now,
+            changed: now,
+        };
         for step in (0..=STEPS).map(|at| choices[order / choices.len().pow(at) % choices.len()]) {
             now += Duration::from_millis(700);
             match step {

@@ -197,7 +197,6 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Release(job, grant, permits) => {
                 self.ask_to_release(caller, job, grant, permits.as_deref())?
             }
-            ClientMessage::InTime(job) => self.believe_in_time(caller, job)?,
             ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, mark) => self.report_to_fleet(caller, number, &mark),
             ClientMessage::Coordinator(call) => self.answer_as_coordinator(caller, *call)?,

@@ -10,12 +10,12 @@
 //! A running worker whose clock falls behind its mirrors' starts nothing whose deadline they have passed.
 //! It catches up only if that lasts, since either side may be put right.
 
-use super::{Mode, Result, Worker, commits::Step, sessions::Caller};
+use super::{Mode, Result, Worker};
 use crate::state::{
     clock::Skip,
     record::{Hold, Record},
 };
-use sealrun_protocol::{Address, JobId, Now, limits::MAX_SKEW_MS, message::WorkerMessage};
+use sealrun_protocol::{Address, Now, limits::MAX_SKEW_MS};
 use sealrun_storage::Disk;
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -135,17 +135,6 @@ impl<D: Disk> Worker<D> {
                 self.end_hold(job)?;
             }
         }
-        Ok(())
-    }
-
-    /// Its user could as well release it. That ends other holds too, which this must not.
-    pub(super) fn believe_in_time(&mut self, caller: Caller, job: JobId) -> Result {
-        if self.state.job_of(caller.user, &job).is_some()
-            && matches!(self.state.held.get(&job), Some(Hold::Expiry))
-        {
-            self.end_hold(job)?;
-        }
-        self.after_commit(Step::Reply(caller.session, WorkerMessage::InTime(job)));
         Ok(())
     }
 

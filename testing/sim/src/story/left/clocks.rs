@@ -43,31 +43,19 @@ fn slow_boots_that_are_put_right_expire_no_request() -> Told {
 
 #[test]
 fn a_running_worker_whose_clock_has_stood_still_starts_no_expired_request() -> Told {
-    assert!(!runs_after_the_nodes_gain(600_000)?);
-    Ok(())
-}
-
-#[test]
-fn a_client_that_had_its_receipt_in_time_outweighs_nodes_whose_clocks_gain() -> Told {
-    assert!(runs_after_the_nodes_gain(0)?);
-    Ok(())
-}
-
-/// If the client's clock gains too, that time has passed for all but the worker.
-fn runs_after_the_nodes_gain(client_gain_ms: i64) -> Told<bool> {
     let mut story = on_three_nodes()?;
     story.world.switch_off(Who::Node(0));
     story.world.switch_off(Who::Node(1));
     story.world.switch_off(Who::Node(2));
     let draft = Draft { lifetime_ms: Some(120_000), ..story.draft("quick") };
     let job = story.world.submit(0, vec![draft])[0];
-    story.world[Who::Client(0)].skew_ms = client_gain_ms;
     for node in (0..3).map(Who::Node) {
         story.world[node].skew_ms = 600_000;
         story.world.switch_on(node);
     }
     story.world.run_for(60 * SECOND)?;
-    Ok(story.world.checker.has_run(job))
+    assert!(!story.world.checker.has_run(job));
+    Ok(())
 }
 
 #[test]
@@ -76,9 +64,7 @@ fn a_sole_mirror_shows_that_a_running_workers_clock_has_stood_still_for_hours() 
     story.world.switch_off(Who::Node(0));
     let draft = Draft { lifetime_ms: Some(120_000), ..story.draft("quick") };
     let job = story.world.submit(0, vec![draft])[0];
-    for who in [Who::Node(0), Who::Client(0)] {
-        story.world[who].skew_ms = 8 * 3_600_000;
-    }
+    story.world[Who::Node(0)].skew_ms = 8 * 3_600_000;
     story.world.switch_on(Who::Node(0));
     story.world.run_for(60 * SECOND)?;
     let draft = story.draft("quick");
@@ -116,42 +102,6 @@ fn an_expired_left_cancel_stops_a_job_that_was_accepted_after_its_deadline() -> 
     story.world.run_for(20 * SECOND)?;
     assert_eq!(story.world.status(0).map(|it| (it.keys, it.queued)), Some((1, 0)));
     assert!(!story.world.checker.has_run(job));
-    Ok(())
-}
-
-/// Worker time counts each jump ahead, so only true time can say whether a request had expired.
-#[test]
-fn no_steps_of_a_workers_clock_start_a_request_after_its_true_lifetime() -> Told {
-    const LIFETIME: Duration = Duration::from_secs(90);
-    const STEPS_MINUTES: [i64; 8] = [1440, 1440, 1440, 2, -2, -5, -1440, -30 * 1440];
-    let (client, mut forgiven) = (Who::Client(0), 0);
-    for seed in 0..8 {
-        let (mut story, mut dice) = (on_three_nodes()?, Dice::new(seed));
-        for _ in 0..12 {
-            story.world.query(0, ClientMessage::Tasks);
-            story.world.run_for(SECOND)?;
-            story.world.lose_link(client, Role::Control);
-            let lifetime_ms = Some(LIFETIME.as_millis() as u64);
-            let draft = Draft { lifetime_ms, ..story.draft("quick") };
-            let (job, made_at) = (story.world.submit(0, vec![draft])[0], story.world.now);
-            story.world.switch_off(client);
-            let mut jumped_ms = 0;
-            for _ in 0..=dice.below(4) {
-                let step_ms = dice.pick(&STEPS_MINUTES) * 60_000;
-                story.world[WORKER].skew_ms += step_ms;
-                jumped_ms += step_ms.max(0);
-                story.world.run_for(dice.pick(&[SECOND, 5 * SECOND, 45 * SECOND, 80 * SECOND]))?;
-            }
-            // The worker takes steps of under 2 s for noise.
-            let is_late = story.world.now - made_at > LIFETIME + 2 * SECOND;
-            story.world.switch_on(client);
-            story.world.run_for(60 * SECOND)?;
-            let has_run = story.world.checker.has_run(job);
-            assert!(!(is_late && has_run), "seed {seed}");
-            forgiven += usize::from(has_run && jumped_ms > 0);
-        }
-    }
-    assert!(forgiven > 0);
     Ok(())
 }
 
@@ -194,4 +144,40 @@ impl Story {
         self.world.switch_on(WORKER);
         self.world.run_for(20 * SECOND)
     }
+}
+
+/// Worker time counts each jump ahead, so only true time can say whether a request had expired.
+#[test]
+fn no_steps_of_a_workers_clock_start_a_request_after_its_true_lifetime() -> Told {
+    const LIFETIME: Duration = Duration::from_secs(90);
+    const STEPS_MINUTES: [i64; 8] = [1440, 1440, 1440, 2, -2, -5, -1440, -30 * 1440];
+    let (client, mut forgiven) = (Who::Client(0), 0);
+    for seed in 0..8 {
+        let (mut story, mut dice) = (on_three_nodes()?, Dice::new(seed));
+        for _ in 0..12 {
+            story.world.query(0, ClientMessage::Tasks);
+            story.world.run_for(SECOND)?;
+            story.world.lose_link(client, Role::Control);
+            let lifetime_ms = Some(LIFETIME.as_millis() as u64);
+            let draft = Draft { lifetime_ms, ..story.draft("quick") };
+            let (job, made_at) = (story.world.submit(0, vec![draft])[0], story.world.now);
+            story.world.switch_off(client);
+            let mut jumped_ms = 0;
+            for _ in 0..=dice.below(4) {
+                let step_ms = dice.pick(&STEPS_MINUTES) * 60_000;
+                story.world[WORKER].skew_ms += step_ms;
+                jumped_ms += step_ms.max(0);
+                story.world.run_for(dice.pick(&[SECOND, 5 * SECOND, 45 * SECOND, 80 * SECOND]))?;
+            }
+            // The worker takes steps of under 2 s for noise.
+            let is_late = story.world.now - made_at > LIFETIME + 2 * SECOND;
+            story.world.switch_on(client);
+            story.world.run_for(60 * SECOND)?;
+            let has_run = story.world.checker.has_run(job);
+            assert!(!(is_late && has_run), "seed {seed}");
+            forgiven += usize::from(has_run && jumped_ms > 0);
+        }
+    }
+    assert!(forgiven > 0);
+    Ok(())
 }

@@ -40,7 +40,7 @@ fn rewound(steps: &[Step]) -> Option<PathBuf> {
     let (mut now, mut changes) = (Duration::ZERO, Vec::new());
     let mut rewinds = Rewinds::new(now);
     let mut file =
-        FileState { is_folder: false, bytes: 1, born: None, modified: now, changed: now };
+        FileState { is_folder: false, inode: 1, bytes: 1, born: None, modified: now, changed: now };
     let mut folder = FileState { is_folder: true, ..file };
     for step in steps {
         now += STEP;
@@ -93,7 +93,8 @@ fn a_polled_file_goes_back_only_if_it_gets_shorter() {
         looks.iter().zip(1..).any(|(&(change, bytes, is_dated), look)| {
             let changed = STEP * look;
             let modified = if is_dated { SOURCE_TIME } else { changed };
-            let file = FileState { is_folder: false, bytes, born: None, modified, changed };
+            let file =
+                FileState { is_folder: false, inode: 1, bytes, born: None, modified, changed };
             rewinds.handle_look(vec![(FILE.into(), change)], changed, |_| Some(file)).is_some()
         })
     };
