@@ -190,5 +190,8 @@ These are open, and have no script.
 - A keyless job whose `--out` failed under an earlier release ran again after the upgrade. The earlier `jobs` seems to have marked it as seen.
 - ddc48bfc's `worker recover` wins a term on an upgraded journal before it fails as too old, which may fence a live worker.
 - Under load, a few `key_taken` and `ambiguous_job` errors came for keys with one kind of work, probably beside a pending cancel.
+- A mirror that was silent at a worker's start may count as its witness although it returns with its keys and an empty store.
+- The outbox's files that are dated ahead may win over sound ones under `rsync -u`, or mislead a backup that goes by the newest date.
+- A mirror may drop an accepted job's inputs if they are parked just as their upload ends, or by a clone that is not yet fenced.
 - The keys `r-100000` and `r-1e+05`, as R spells that number, both run. R's `NA` passes for a string.
 - `worker export` loses `started_at` and `exited_at` after `delete`.

@@ -139,3 +139,13 @@ This covers the changes from 6d15bd5d on. One model read those for the roster's 
 - `a_commit_takes_one_round_trip…` keeps its limits, though its fake relay now says when a node is back.
 
 Mutants that were only fitted to moved code were not run again, and nor were the large searches of the model of handovers.
+
+## The last changes before 0.5.0
+
+Three models that wrote none of them read these, and ran 17 scripts in both forms on 0.4.0. They found the rest as strict or stricter.
+
+| Test | What is weaker |
+|---|---|
+| The outside scenes' `expect_work`, and the lab's `only-relay-wiped` and `mirrors-lie` | They end any pause after a gap, and demand none. So a missing or needless pause passes. |
+| `copies-of-a-home-forget-nothing` and `a_tail_torn_at_any_byte_heals` | Their roll-back takes the outbox's attribute too, so none leaves it in place. |
+| `holders_with_most_of_a_result_are_waited_for_through_a_stall` | It no longer draws a changed output. |

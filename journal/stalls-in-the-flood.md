@@ -86,3 +86,6 @@ With all four, `transfer` (F3) passed at full size in 138 s, at 1.015 bytes a by
 
 With 8 turns, the busiest worker still waited up to 700 ms for a core during the logins, and a node's death cost up to 850 ms. Logins share a node's threads with its routing: in one
 run, mirrors' replies waited 200 to 340 ms for those threads. A siding that fills still holds up what is behind it.
+
+We then tried workers at `nice -10`, and tasks without `nice 10`, in a traced build. All six runs timed out, with restarted workers silent for up to 30 s, even the one
+that had neither change. The untraced program finished the flood, so the tracing was probably at fault: it left a file beside each worker's folder. That says nothing about priorities.

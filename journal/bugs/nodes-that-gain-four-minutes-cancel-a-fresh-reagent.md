@@ -8,7 +8,7 @@
 
 **Towards a fix.** Asking the mirrors before each acceptance would make it a refusal, which spends no key. That costs every receipt a round trip, and was not built.
 
-A client that has the receipt before its deadline knows that the job was accepted in time, and could end the hold. That needs a new message,
-since the worker lets no repeat end a hold. It was reasoned, and not built.
+A client that has the receipt before its deadline knows that the job was accepted in time, and could end the hold. We built that in d0111a18,
+and undid it: [a client that is paused with its worker](a-client-paused-with-its-worker-starts-an-expired-reagent.md) vouches for an expired request.
 
 **Test.** `testing/regressions/core/nodes-that-gain-four-minutes-cancel-a-fresh-reagent.py` is expected to fail.
