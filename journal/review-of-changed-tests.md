@@ -149,3 +149,6 @@ Three models that wrote none of them read these, and ran 17 scripts in both form
 | The outside scenes' `expect_work`, and the lab's `only-relay-wiped` and `mirrors-lie` | They end any pause after a gap, and demand none. So a missing or needless pause passes. |
 | `copies-of-a-home-forget-nothing` and `a_tail_torn_at_any_byte_heals` | Their roll-back takes the outbox's attribute too, so none leaves it in place. |
 | `holders_with_most_of_a_result_are_waited_for_through_a_stall` | It no longer draws a changed output. |
+
+`a_relays_full_disk_delays_new_work_and_loses_nothing` copies its only mirror to a small disk before it begins. That set-up now demands the pause which follows, and
+ends it. The rest is unchanged, and nobody else has checked it.

@@ -54,6 +54,12 @@ fn a_worker_with_300_000_records_starts_again_and_remembers_every_job() {
 fn outlast_a_full_disk(folder: &str) {
     let mut lab = Lab::start();
     restart(&mut lab, |lab| move_to_a_small_disk(lab, folder));
+    if folder == "relay" {
+        // The only mirror is now a copy, which may have forgotten a key.
+        let pause = || lab.run("worker status --dir lab --json").json()["pauses"][0]["id"].take();
+        eventually("keyed jobs are paused", || !pause().is_null());
+        lab.run(&format!("worker resume --dir lab {}", pause())).exits(0);
+    }
     let done = lab.run("run lab use name=done --key done --json").exits(0).json();
     let gate = lab.path("running.go");
     let script = format!("until [ -e {} ]; do sleep 0.05; done", gate.display());
