@@ -56,7 +56,7 @@ fn outlast_a_full_disk(folder: &str) {
     restart(&mut lab, |lab| move_to_a_small_disk(lab, folder));
     if folder == "relay" {
         // The only mirror is now a copy, which may have forgotten a key.
-        let pause = || lab.run("worker status --dir lab --json").json()["pauses"][0]["id"].take();
+        let pause = || lab.run("worker status --dir lab --json").json()["pauses"][0]["id"].clone();
         eventually("keyed jobs are paused", || !pause().is_null());
         lab.run(&format!("worker resume --dir lab {}", pause())).exits(0);
     }
