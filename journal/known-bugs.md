@@ -187,8 +187,9 @@ These are open, and have no script.
 
 ## Leads that nobody has traced
 
-- Five of the 42,000 seeds from 30000000 fail at 6c5cfda9, and the product or the checker may be at fault. 30007524 and 30008912 accept an expired
+- Five of the 46,000 seeds from 30000000 fail at 6c5cfda9, and the product or the checker may be at fault. 30007524 and 30008912 accept an expired
   request. 30010682 loses undelivered output. 30014292 begins a new epoch with no majority lost. 30015659 panics with "no entry found for key".
+  In a later batch, the disks of 30047547 grow in an idle week.
 - `fleet cancel --wait 3s` took 21 and 22 s while one node was down and another had rebooted.
 - `a_lost_receipt_is_not_a_failure_and_a_fresh_home_finds_the_job` failed once in CI, whose log was lost. It then passed 944 runs.
 - A keyless job whose `--out` failed under an earlier release ran again after the upgrade. The earlier `jobs` seems to have marked it as seen.
