@@ -16,4 +16,27 @@ this, since the shim keeps its bytes until they are synced.
 
 A reagent's short run is not synced for this purpose, since the question after the read proves as much.
 
-**What is left.** A failure in a job's first 5 s is missed if Linux forgets the inode, or tells another program, before the question.
+That left a failure in a job's first 5 s, if Linux forgot the inode or told another program before the question. Two patches followed:
+[a descriptor from before the spawn](bugs/a-write-dropped-in-a-jobs-first-seconds-succeeds.md), and
+[a search for holes](bugs/a-short-job-whose-write-was-dropped-succeeds.md).
+
+## Asking after every job
+
+Release 0.5.0 [still succeeded with zeros](bugs/a-dropped-write-that-leaves-no-hole-succeeds.md) in six ways. Every question to a single
+file fails once that file is gone, so now the disk is asked after every job that has had files.
+
+| Option | Verdict |
+|---|---|
+| `syncfs` after every such job. | Right, but it waits for every neighbour's data. It stays for reagents, for jobs of over 5 s, and where no probe can be mounted. |
+| **A volatile overlay as a probe.** | Chosen. Its `fsync` writes nothing, and fails if any write to the disk below has failed since the mount. In a prototype it took 5 to 10 µs. Each shim mounts one, at no path, and mounts it anew after a failure. |
+| The probe alone. | Not enough: a file that is still in memory can be dropped between the question and the worker's read. So the result's own files are written out first, without a flush. |
+| On overlayfs, sync each file. | Not built. It cannot speak for a file that was deleted, or whose error another program took, and the script does both. |
+| **On overlayfs, ask the disk below.** | Chosen. An overlay's `statfs` gives that disk's counts of blocks and inodes, so the shim looks for a mount with the same four numbers. Docker binds `/etc/hosts` from its own disk. The script imitates that, and Docker itself was not tried. |
+| Refuse every overlay. | It would stop each first trial in a container. Only one whose disk is out of sight is refused. |
+| Before Linux 5.8, sync each file. | Not built, for the same reason. Such a kernel is refused, unless its table of types has `s_wb_err`, the count that 5.8 added. No vendor's kernel was tried. |
+
+**Cost.** With a probe, a job without files makes two calls of `fsync` on it, in place of opening and closing its folder. A short job with
+files waits until the disk has taken them, so a large result that was made within 5 s is now written twice. Without a probe, it waits for `syncfs`.
+
+**What is left.** Without a probe, a job that ends within 0.1 s and leaves no file is not asked about. To go wrong, a file would have to be
+written out, dropped, forgotten, read back and deleted in that time.

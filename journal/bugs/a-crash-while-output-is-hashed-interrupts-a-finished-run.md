@@ -6,8 +6,8 @@
 
 **Cause.** A shim wrote down an exit only once its worker was gone.
 
-**Fix.** For a `require_key` job with a folder, the shim syncs that and writes its handover before it reports. The file goes with the folder.
+**Fix.** For a job with a folder that has `require_key` or ran for 5 s, the shim syncs that and writes its handover before it reports. The file goes with the folder.
 
-**Cost.** One more synced file for each such job. Other jobs, and those that were started ahead, still end `interrupted` with their output.
+**Cost.** One more synced file for each such job. At first only reagents had it. Shorter jobs still end `interrupted` with their output.
 
 **Test.** `testing/regressions/runner/a-crash-while-output-is-hashed-interrupts-a-finished-run.py`.

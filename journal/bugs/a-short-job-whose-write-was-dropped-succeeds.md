@@ -1,6 +1,6 @@
 # A short job without `require_key` succeeds with zeros after a dropped write
 
-**Found by** a model that reviewed the exceptions in the guarantees. `testing/regressions/limits/a-short-job-whose-write-was-dropped-succeeds.py` shows it.
+**Found by** a model that reviewed the exceptions in the guarantees. `testing/regressions/runner/a-short-job-whose-write-was-dropped-succeeds.py` shows it.
 
 The disk drops a write, another program syncs that file and so takes the error, and the job ends within 5 s.
 
@@ -12,5 +12,4 @@ which gives the verdict. So does one whose files cannot be looked at, which at f
 
 **Cost.** One more pass over a short job's files, and a sync of the disk if one is sparse.
 
-**Still open,** with no script: a write that leaves no hole when the shim looks. It overwrote older blocks, its file was copied and deleted,
-its pages were dropped only afterwards, or the file system shows no holes. ZFS is not asked, since it would sync its pool.
+**Since then,** [a write that leaves no hole](a-dropped-write-that-leaves-no-hole-succeeds.md) has shown that this was not enough, and the search for holes is gone.

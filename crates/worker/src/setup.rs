@@ -76,6 +76,7 @@ pub fn check(dir: &Path) -> Result<Config> {
     // It is written last and read first, so that it never vouches for an older file.
     let applied = fs::read_to_string(dir.join(APPLIED_SETTINGS)).ok().filter(|it| !it.is_empty());
     let mut config = check_alone(dir)?;
+    sealrun_runner::Disk::of(dir)?;
     if !config.include.is_empty() {
         let included = config.include.iter().map(|file| read_included(&dir.join(file)));
         let texts = [Ok(config.text)].into_iter().chain(included).collect::<Result<Vec<_>>>()?;

@@ -1,13 +1,14 @@
-"""A worker and its shims die after a reagent's exit, and before its output is hashed. CONTROL=1 spares the shims."""
+"""A worker and its shims die after the exit of a reagent or a long job, and before its output is hashed. CONTROL=1 spares the shims."""
 
 from steps import *
 
 
-def crash(then):
+def crash(then, more="require_key = true", seconds=0):
     with Rig() as rig:
         go = rig.lab / "go"
         script = f"echo began >> {rig.counter}; until [ -e {go} ]; do sleep 0.1; done; seq 99999 > reads"
-        rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more="require_key = true"))
+        script = f"[ $SEALRUN_KEY = FC2 ] || sleep {seconds}; {script}"
+        rig.add_worker("w", rig.add_user(), tasks=shell_task("seq", script, more=more))
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until(lambda: rig.starts()["began"], "the start")
         rig.processes["w"].send_signal(signal.SIGSTOP)
@@ -25,6 +26,11 @@ def crash(then):
 
 def case_the_run_succeeds():
     end = crash(then=lambda reads: None)
+    need(end == ("succeeded", 99999), f"{end}")
+
+
+def case_so_does_a_long_job_that_is_no_reagent():
+    end = crash(then=lambda reads: None, more="", seconds=5)
     need(end == ("succeeded", 99999), f"{end}")
 
 

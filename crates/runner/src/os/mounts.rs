@@ -12,6 +12,8 @@ use std::{io, thread};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 const TABLE: &str = "/proc/self/mountinfo";
+/// These can lie under an overlay.
+const DISKS: [&str; 6] = ["btrfs", "ext4", "f2fs", "tmpfs", "xfs", "zfs"];
 /// These need no server.
 const LOCAL: [&str; 9] =
     ["btrfs", "devtmpfs", "ext4", "overlay", "proc", "sysfs", "tmpfs", "xfs", "zfs"];
@@ -74,13 +76,22 @@ impl MountWatch {
 
 /// The mount points of file systems that may need a server.
 pub fn shares() -> io::Result<BTreeSet<PathBuf>> {
-    let share = |line: &[u8]| {
+    points(|kind| LOCAL.iter().all(|local| local.as_bytes() != kind))
+}
+
+/// The mount points of file systems that keep files on this machine.
+pub fn disks() -> io::Result<BTreeSet<PathBuf>> {
+    points(|kind| DISKS.iter().any(|disk| disk.as_bytes() == kind))
+}
+
+fn points(is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<BTreeSet<PathBuf>> {
+    let point = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');
         let point = fields.nth(4)?;
         let kind = fields.skip_while(|field| *field != b"-").nth(1)?;
-        LOCAL.iter().all(|local| local.as_bytes() != kind).then(|| unescape(point))
+        is_wanted(kind).then(|| unescape(point))
     };
-    Ok(fs::read(TABLE)?.split(|&byte| byte == b'\n').filter_map(share).collect())
+    Ok(fs::read(TABLE)?.split(|&byte| byte == b'\n').filter_map(point).collect())
 }
 
 /// The table writes white space and a backslash as a backslash and three octal digits.

@@ -4,10 +4,8 @@
 //! they read well until it needs their memory, and then as zeros.
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
-
-use rustix::fs::{SeekFrom, seek};
 
 use super::{check, walk};
 use crate::folders::is_lasting;
@@ -24,9 +22,7 @@ pub fn failed_write(root: &Path) -> io::Result<Option<io::Error>> {
             Err(error) if is_lasting(&error) => return Ok(()),
             file => file?,
         };
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
-        // SAFETY: the descriptor is open, and the call takes no memory.
-        let answer = check(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) });
+        let answer = sync(&file, libc::SYNC_FILE_RANGE_WAIT_BEFORE);
         // Some sandboxes lack the call.
         let is_real =
             |it: &io::Error| !matches!(it.raw_os_error(), Some(libc::ENOSYS | libc::EPERM));
@@ -39,29 +35,18 @@ pub fn failed_write(root: &Path) -> io::Result<Option<io::Error>> {
     }
 }
 
-/// Whether a file of this tree has bytes that are neither on the disk nor in memory. A sparse file
-/// has, and so has one whose dropped write now reads as zeros, whoever was told of the error.
-/// What cannot be looked at may have them too.
-pub fn has_holes(root: &Path) -> bool {
-    // ZFS would sync its whole pool to answer: see `zfs_dmu_offset_next_sync` in zfs(4).
-    const ZFS: rustix::fs::FsWord = 0x2fc1_2fc1;
-    if rustix::fs::statfs(root).is_ok_and(|it| it.f_type == ZFS) {
-        return false;
-    }
-    let mut is_found = false;
-    let walked = walk(root, |entry| {
-        if !is_found && entry.bytes() > 0 {
-            is_found = seek(entry.open()?, SeekFrom::Hole(0))? < entry.bytes();
-        }
-        Ok(())
-    });
-    is_found || walked.is_err()
+/// Has the disk take the files of this tree, and no others. They are not yet durable.
+pub fn write_out(root: &Path) -> io::Result<()> {
+    use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+    let to_the_end =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    // All are started first, so that the disk takes them together.
+    [SYNC_FILE_RANGE_WRITE, to_the_end].into_iter().try_for_each(|flags| {
+        walk(root, |entry| if entry.bytes() > 0 { sync(&entry.open()?, flags) } else { Ok(()) })
+    })
 }
 
-#[test]
-fn a_tree_that_cannot_be_looked_at_may_have_holes() {
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("reads"), "ACGT").unwrap();
-    assert!(!has_holes(dir.path()) && !has_holes(&dir.path().join("absent")));
-    assert!(has_holes(&dir.path().join("x".repeat(300))));
+fn sync(file: &OwnedFd, flags: libc::c_uint) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the call takes no memory.
+    check(unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) }).map(drop)
 }
