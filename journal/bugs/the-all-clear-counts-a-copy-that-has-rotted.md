@@ -1,18 +1,29 @@
-# The all-clear counts a copy that has rotted
+# The all-clear counted a copy that had rotted
 
-**Open.** Found by the developers. `testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py` shows it.
+**Found by** a model that read the code.
 
-**How it shows.** One of a result's two copies has rotted since it was last read. The all-clear comes, the host replaces the other
-holder's disk, and only the worker has the result.
+**How it showed.** One of a result's two copies had rotted since it was last read. The all-clear came, the host replaced the other
+holder's disk, and only the worker had the result.
 
-**What is mended.** [Stops](one-flipped-bit-in-a-small-result-passes-retire.md) and [drains](a-drain-drops-the-last-sound-copy.md) read
-what they count. An uncollected keyed result [gets a third copy](a-stop-just-after-a-run-leaves-no-spare-copy.md), which also covers rot after the
-all-clear. That leaves results without a key, mirrors that are over half full, and the time until that copy is made.
+**Cause.** Mirrors count from memory. [Stops](one-flipped-bit-in-a-small-result-passes-retire.md) and
+[drains](a-drain-drops-the-last-sound-copy.md) already read what they count, but no command came before a disk's replacement.
 
-**What was weighed.** These were worked out on paper, and none was built.
+**Fix.** The all-clear now permits only a reboot. `relay eject` has the other members read what they have of the node's workers, with the
+question that a drain asks, so nothing changed on the wire. It succeeds once a survey after that reading finds nothing short, and the all-clear stands.
 
-| Option | Why not |
+**Options.** Only the last was built.
+
+| Option | Verdict |
 |---|---|
 | Each question has every disk read | `/healthz/disks` is polled, so the disks would never rest, and the answer would take hours on a large one. |
 | A reading counts for some hours | That is the daily scrub with a shorter period, and each reboot would hold the next chore for a whole reading. |
 | Each question reads for a second | It passes the script, and does next to nothing for a real disk. |
+| Every disk is drained first | A cluster of three nodes has nowhere to drain to. |
+| Unread copies count as short, as in a drain | For hours the alerts would say that data lacks copies, when none does. |
+| A command of its own, whose reading ends with it | Chosen. |
+
+**Cost.** Replacing a sound disk takes as long as the other nodes need to read those workers' data. A script that replaces disks on
+`/healthz/disks` alone is no safer than before, and must call the command.
+
+**Tests.** `an_eject_counts_only_copies_that_were_read_since_it_began`, the seeds in which the worker stays away, which let a copy rot
+before an eject, and `testing/regressions/hosting/the-all-clear-counts-a-copy-that-has-rotted.py`.

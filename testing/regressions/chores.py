@@ -95,6 +95,10 @@ def replace_disk(rig, node):
     rig.off(f"relay{node}", reboot=True), shutil.rmtree(rig.dir / f"relay{node}"), rig.start_relay(node)
 
 
+def eject(rig, node):
+    rig.cli("relay", "eject", "--dir", rig.dir / f"relay{node}", "--wait", "60s")
+
+
 def drain(rig, node):
     with helped_in_the_control(rig):
         rig.cli("relay", "drain", "--dir", rig.dir / f"relay{node}", "--wait", "60s")

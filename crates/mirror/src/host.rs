@@ -5,7 +5,7 @@ mod control;
 mod halt;
 mod twins;
 
-pub use control::{reclaim, vouch};
+pub use control::{read_other_copies, reclaim, vouch};
 pub use halt::refuse_after_failed_sync;
 
 use crate::{

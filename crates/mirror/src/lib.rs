@@ -22,7 +22,9 @@ mod standing;
 mod store;
 mod survey;
 
-pub use host::{Config, Handle, Host, reclaim, refuse_after_failed_sync, run, vouch};
+pub use host::{
+    Config, Handle, Host, read_other_copies, reclaim, refuse_after_failed_sync, run, vouch,
+};
 pub use left::LeftQuota;
 pub use machine::{
     Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER, Vouched,

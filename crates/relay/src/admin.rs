@@ -55,6 +55,14 @@ pub enum Command {
         #[arg(long, value_name = "TIME", conflicts_with = "undo", value_parser = humantime::parse_duration)]
         wait: Option<Duration>,
     },
+    /// Have the other nodes read their copies, and wait until this node's disk can be taken away
+    Eject {
+        #[command(flatten)]
+        folder: Folder,
+        /// Give up after this long [default: never]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+    },
     /// Drop a node that is gone for good from the cluster's list of mirrors
     Forget {
         #[command(flatten)]
@@ -172,6 +180,7 @@ pub fn run(command: Command) -> Result<(), Error> {
             folder.open()?.set_draining(!undo)?;
             wait.map_or(Ok(()), |patience| wait_until_drained(&folder, patience))
         }
+        Command::Eject { folder, wait } => crate::eject::run(&folder.dir, wait),
         Command::Forget { folder, url } => {
             let (store, url) = (folder.open()?, url.to_string());
             let Membership { peers, rumours, .. } = store.membership();

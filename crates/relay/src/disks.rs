@@ -1,4 +1,5 @@
-//! The all-clear: whether the host may take away one more disk, and if not, what stands in the way.
+//! The all-clear: whether the mirrors count enough copies to bear the loss of one more disk, and if not,
+//! what stands in the way. That is enough for a reboot. A disk goes only once the copies have been read too.
 
 use crate::router::Router;
 use minicbor::{Decode, Encode};
@@ -20,6 +21,9 @@ pub struct Verdict {
     /// The verdict is then about this node's disk alone, and whatever is on that counts as short.
     #[n(2)]
     pub is_draining: bool,
+    /// See [`Report::unread`].
+    #[n(3)]
+    pub unread: Option<u64>,
 }
 
 /// Why a node cannot vouch for the cluster.
@@ -63,11 +67,16 @@ impl Verdict {
             None
         };
         let is_draining = nodes.iter().any(|it| it.draining && it.node == router.member().url);
-        Self { obstacle, short: census.short, is_draining }
+        Self { obstacle, short: census.short, is_draining, unread: census.unread }
     }
 
     pub fn is_clear(&self) -> bool {
         self.obstacle.is_none() && self.short.is_empty()
+    }
+
+    /// A mere count may include a copy that has rotted.
+    pub fn lets_this_disk_go(&self) -> bool {
+        self.is_clear() && self.unread == Some(0)
     }
 
     /// On a relay that needs no tokens, workers have no institute.
@@ -93,9 +102,16 @@ impl Verdict {
             reasons if reasons.is_empty() && self.is_draining => {
                 "this node is drained, and can go".into()
             }
-            reasons if reasons.is_empty() => {
-                "the next one can go, with no journal, result, left job, roster or rule lost".into()
-            }
+            reasons if reasons.is_empty() => match self.unread {
+                None => "all clear: a node can reboot. Before you take a disk away, run `sealrun \
+                         relay eject` on its node"
+                    .into(),
+                Some(0) => "the other copies have been read, and this node's disk can go".into(),
+                Some(count) => format!(
+                    "replace none yet: the other nodes are still reading the data of {}",
+                    workers(count as usize)
+                ),
+            },
             reasons => format!("replace none yet: {}", reasons.join(". Also, ")),
         }
     }
@@ -133,7 +149,7 @@ impl Verdict {
 
 impl From<Obstacle> for Verdict {
     fn from(obstacle: Obstacle) -> Self {
-        Self { obstacle: Some(obstacle), short: BTreeMap::new(), is_draining: false }
+        Self { obstacle: Some(obstacle), short: BTreeMap::new(), is_draining: false, unread: None }
     }
 }
 

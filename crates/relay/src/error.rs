@@ -45,6 +45,10 @@ pub enum Error {
     Unconfirmed(Vec<String>),
     #[error("this node cannot go yet, and goes on draining\ndisks      {0}")]
     NotDrained(String),
+    #[error(
+        "this node's disk cannot go yet. Run the command again, with a longer --wait\ndisks      {0}"
+    )]
+    NotEjected(String),
     #[error("the change is saved, but the running node has not taken it; restart the node")]
     NotTaken,
     #[error(

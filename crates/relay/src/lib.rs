@@ -6,6 +6,7 @@
 mod admin;
 mod args;
 pub mod disks;
+mod eject;
 mod error;
 pub mod handshake;
 pub mod message;

@@ -106,6 +106,7 @@ pub fn exit_code(error: &anyhow::Error) -> Option<ExitCode> {
                     sealrun_relay::Error::Unconfirmed(_)
                         | sealrun_relay::Error::NotTaken
                         | sealrun_relay::Error::NotDrained(_)
+                        | sealrun_relay::Error::NotEjected(_)
                         | sealrun_relay::Error::NewestUnknown
                 )
             )

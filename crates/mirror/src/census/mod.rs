@@ -14,7 +14,7 @@ mod report;
 mod tests;
 mod wire;
 
-pub use report::{Report, Short, Shortage};
+pub use report::{Reading, Report, Short, Shortage};
 
 pub(crate) use journal::{Handovers, Members};
 

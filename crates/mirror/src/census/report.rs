@@ -17,6 +17,20 @@ pub struct Report {
     pub short: BTreeMap<Address, Short>,
     /// Every node has merged the others' registers.
     pub are_registers_copied: bool,
+    /// While the host asks for a [`Reading`]: how many of this mirror's workers it has yet to pass.
+    pub unread: Option<u64>,
+}
+
+/// The other members read all that they have of this mirror's workers, and mend what has rotted.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Reading {
+    /// Nothing that was read before counts.
+    #[n(0)]
+    Begin,
+    /// Without this every few seconds, the reading ends.
+    #[n(1)]
+    Prolong,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -2,7 +2,7 @@
 //! Otherwise `reclaim` opens it. Neither needs room on the disk.
 
 use super::{Config, Handle, Host, STORE};
-use crate::{Error, Plan, Reclaim, Vouched, blobs::Blobs};
+use crate::{Error, Plan, Reclaim, Vouched, blobs::Blobs, census::Reading};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Now, codec};
 use sealrun_storage::{DirLock, on_thread};
@@ -33,16 +33,27 @@ enum Order {
     Reclaim(#[n(0)] Reclaim),
     #[n(1)]
     Vouch,
+    #[n(2)]
+    Read(#[n(0)] Reading),
 }
 
 /// Gives the mirror that runs in `dir` the host's word that its disk was not restored.
 pub fn vouch(dir: &Path) -> Result<Vouched, Error> {
+    ask_if_running(dir, &Order::Vouch)
+}
+
+/// See [`crate::Mirror::read_other_copies`].
+pub fn read_other_copies(dir: &Path, reading: Reading) -> Result<(), Error> {
+    ask_if_running(dir, &Order::Read(reading))
+}
+
+fn ask_if_running<T: for<'a> Decode<'a, ()>>(dir: &Path, order: &Order) -> Result<T, Error> {
     need_store(dir)?;
     // One that has just been started may have yet to take its lock, and must not find that taken.
     if connect(dir, STARTING).is_err() && DirLock::take(dir)?.is_some() {
         return Err(Error::NotRunning(dir.into()));
     }
-    ask(dir, &Order::Vouch).map_err(Error::Unanswered)
+    ask(dir, order).map_err(Error::Unanswered)
 }
 
 /// Says what would go from the mirror in `dir`, and drops it if the order has that plan's code.
@@ -122,6 +133,13 @@ async fn answer(mut stream: UnixStream, handle: &Handle) -> io::Result<()> {
         Order::Vouch => {
             let vouched = handle.shared.command(|mirror, _| mirror.vouch()).await?;
             codec::encode(&Ok::<_, String>(vouched))
+        }
+        Order::Read(reading) => {
+            let read = move |mirror: &mut crate::Mirror<_>, now| {
+                mirror.read_other_copies(reading, now);
+                Ok(())
+            };
+            codec::encode(&Ok::<_, String>(handle.shared.command(read).await?))
         }
     };
     timeout(PATIENCE, stream.write_all(&answer)).await?

@@ -3,7 +3,7 @@
 use super::{Mirror, has_gone_back};
 use crate::{
     Error,
-    census::{Handovers, Held, Members, Report},
+    census::{Handovers, Held, Members, Reading, Report},
     registers,
 };
 use sealrun_protocol::{
@@ -38,7 +38,16 @@ impl<D: Disk> Mirror<D> {
         let are_registers_copied = self.registers.may_lose_a_disk();
         let report = self.census.report(&with_items, now.tick);
         let counted_at = report.counted_at.min(self.probes.passed_at);
-        Report { are_registers_copied, counted_at, ..report }
+        let unread = self.surveyor.count_unread(now.tick);
+        Report { are_registers_copied, counted_at, unread, ..report }
+    }
+
+    /// [`Report::unread`] then says how far that has come.
+    pub fn read_other_copies(&mut self, reading: Reading, now: Now) {
+        match reading {
+            Reading::Begin => self.surveyor.begin_reading(now.tick),
+            Reading::Prolong => self.surveyor.prolong_reading(now.tick),
+        }
     }
 
     /// Has every mirror count, and probe its disk, unless it has since then. Returns whether all have.

@@ -8,6 +8,7 @@
 mod message;
 mod peers;
 mod plan;
+mod reading;
 mod results;
 mod round;
 
@@ -16,6 +17,7 @@ pub use round::{Outcome, Parties, Round};
 
 use crate::blobs::Want;
 use peers::{Peers, Seats};
+use reading::Reading;
 use round::Past;
 use sealrun_protocol::{Address, BlobId, Hash, Rng, backoff, policy::Policy, route::LinkEvent};
 use std::{
@@ -48,6 +50,7 @@ pub struct Surveyor {
     begin_at: Duration,
     /// The last turn that was given to a round for spare copies.
     spares_at: Duration,
+    reading: Option<Reading>,
     rng: Rng,
 }
 
@@ -62,6 +65,8 @@ struct Watched {
     /// The left inputs that had been announced when the last round began.
     announced: BTreeSet<BlobId>,
     has_moved: bool,
+    /// The reading that every other member had finished when the last round began.
+    read: Option<u64>,
     /// It fetches no spare copy of a small result before then.
     spares_from: Option<Duration>,
     spares_due_at: Option<Duration>,
@@ -82,8 +87,9 @@ pub struct Output {
 
 impl Surveyor {
     pub fn new(own: Address, lost: Vec<Address>, rng: Rng) -> Self {
-        let (workers, due, rounds, begin_at, spares_at) = Default::default();
-        Self { own, peers: Peers::new(lost), workers, due, rounds, begin_at, spares_at, rng }
+        let (workers, due, rounds, begin_at, spares_at, reading) = Default::default();
+        let peers = Peers::new(lost);
+        Self { own, peers, workers, due, rounds, begin_at, spares_at, reading, rng }
     }
 
     /// What was known of the worker's copies no longer holds.
@@ -151,6 +157,7 @@ impl Surveyor {
         is_running: bool,
         now: Duration,
     ) {
+        let reading = self.reading(now).map(|it| it.number);
         let watched = self.workers.entry(worker).or_default();
         (watched.seats, watched.announced) = (Seats::of(policy), announced);
         watched.spares_due_at.take_if(|at| *at <= now);
@@ -161,7 +168,7 @@ impl Surveyor {
         let stuck = watched.unsettled.filter(|_| watched.retries >= PATIENT_ROUNDS && !is_running);
         // One reading serves all rounds under one set.
         let reread = 1 + policy.set.map_or(0, |set| u64::from(set.tag));
-        let past = Past { reread, settled: watched.settled, stuck };
+        let past = Past { reread, reading, settled: watched.settled, stuck };
         self.rounds.insert(worker, Round::new(names, policy, parties, past, rng));
     }
 
@@ -216,6 +223,7 @@ impl Surveyor {
             if round.outcome == Some(Outcome::Unanswered) {
                 round.waiting().iter().for_each(|&mirror| self.peers.note_silence(mirror, now));
             }
+            self.workers.entry(worker).and_modify(|it| it.read = round.read);
             round.outcome.into_iter().for_each(|outcome| self.end(worker, outcome, now));
         }
         output
@@ -246,6 +254,7 @@ impl Surveyor {
     }
 
     fn end(&mut self, worker: Address, outcome: Outcome, now: Duration) {
+        let reading = self.reading(now);
         let watched = self.workers.entry(worker).or_default();
         let (short, settled) = match outcome {
             Outcome::Settled(digest) => (Some(0), Some(digest)),
@@ -263,7 +272,9 @@ impl Surveyor {
         watched.has_moved = outcome == Outcome::Moved { by_member: true };
         watched.retries = if short == Some(0) { 0 } else { watched.retries.saturating_add(1) };
         let for_spares = watched.spares_due_at.unwrap_or(Duration::MAX).min(now + EVERY);
-        self.schedule(worker, if short == Some(0) { for_spares } else { now + retry });
+        let for_reading = reading.filter(|it| it.awaits(watched)).map(|it| it.next_round_at(now));
+        let at = if short == Some(0) { for_reading.unwrap_or(for_spares) } else { now + retry };
+        self.schedule(worker, at);
     }
 
     fn look_again(&mut self, worker: Address, unless_within: Duration, now: Duration) {

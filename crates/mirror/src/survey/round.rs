@@ -56,6 +56,8 @@ pub enum Outcome {
 pub struct Past {
     /// See [`Ask::reread`].
     pub reread: u64,
+    /// The number of the host's reading, which a member asks for too.
+    pub reading: Option<u64>,
     /// The digest of the last one that found nothing short.
     pub settled: Option<Hash>,
     /// Of the last one, if several in a row have found things no better.
@@ -87,6 +89,8 @@ pub struct Round {
     /// Where this mirror's log ended at first. A busy one's present end would never be reached.
     end: Option<Version>,
     short: u64,
+    /// The reading that every other member has finished.
+    pub read: Option<u64>,
     pub outcome: Option<Outcome>,
 }
 
@@ -98,7 +102,7 @@ impl Round {
         past: Past,
         rng: &mut Rng,
     ) -> Self {
-        let reread = (!parties.members.contains(&own)).then_some(past.reread);
+        let reread = past.reading.or((!parties.members.contains(&own)).then_some(past.reread));
         Self {
             own,
             ask: Ask { worker, nonce: rng.u64(), version, topic: Topic::Digest, set, reread },
@@ -120,6 +124,7 @@ impl Round {
             is_fetching_spares: false,
             end: None,
             short: 0,
+            read: None,
             outcome: None,
         }
     }
@@ -181,7 +186,7 @@ impl Round {
 
     /// Returns the question that they call for, if any.
     fn take_answers(&mut self, output: &mut Output) -> Option<(Topic, BTreeSet<Address>)> {
-        let answers = mem::take(&mut self.answers);
+        let mut answers = mem::take(&mut self.answers);
         let tried = answers.values().filter_map(|answer| match answer {
             Answer::Items(tried, _) | Answer::Results(tried, _) => Some(*tried as usize),
             _ => None,
@@ -189,8 +194,18 @@ impl Round {
         let tried = tried.min();
         match &self.ask.topic {
             Topic::Digest => {
-                self.digest = Hash::of(&codec::encode(&(&self.parties.members, &answers)));
-                for member in &self.parties.members {
+                let members = &self.parties.members;
+                let has_read = |it| matches!(answers.get(it), Some(Answer::Digest(_, None)));
+                let have_read = members.iter().all(|it| *it == self.own || has_read(it));
+                self.read = self.ask.reread.filter(|_| have_read);
+                // A member keeps its copy meanwhile, so for it nothing is short for being unread.
+                for answer in answers.values_mut().filter(|_| members.contains(&self.own)) {
+                    if let Answer::Digest(_, unread) = answer {
+                        *unread = None;
+                    }
+                }
+                self.digest = Hash::of(&codec::encode(&(members, &answers)));
+                for member in members {
                     if let Some(&Answer::Digest(_, Some(unread))) = answers.get(member) {
                         self.short += u64::from(unread);
                     }

@@ -54,7 +54,11 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let mut site = Site { stage, cluster, crowd, verdict: Verdict::default() };
     site.work_and_switch_off(&mix, options.jobs).await?;
 
-    site.time("every_disk_replaced", 0..3, async |it, node| it.replace_disk(node).await).await?;
+    let replace = async |it: &mut Cluster, node| {
+        it.eject(node).await?;
+        it.replace_disk(node).await
+    };
+    site.time("every_disk_replaced", 0..3, replace).await?;
     site.time("grown", 0..1, async |it, _| it.add_nodes(spare_nodes).await).await?;
     for zone in 0..ZONES {
         site.darken(zone).await?;

@@ -44,6 +44,7 @@ class Host:
     def replace_disk(self) -> None:
         """Another node crashes at some moment of the repair."""
         lost, crashing, _ = random.sample(self.rig.relays, 3)
+        sealrun("relay", "eject", f"--dir={lost.folder}", f"--wait={WAIT_SECONDS}s")
         lost.wipe()
         lost.start()
         time.sleep(3 * random.random())

@@ -1,7 +1,7 @@
 //! What a mirror has on its disk, and what its host may do about that.
 
 use super::{Who, World, mirror_blobs::FOLDER, worker_blobs::BLOBS};
-use sealrun_mirror::{Reclaim, VANISHED_AFTER};
+use sealrun_mirror::{Reclaim, VANISHED_AFTER, census::Reading};
 use sealrun_protocol::BlobId;
 use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
@@ -24,7 +24,6 @@ impl World {
     }
 
     /// The mirror finds that out only if it reads the piece.
-    #[cfg(test)]
     pub fn spoil_piece(&self, node: usize, blob: BlobId, piece: u64) {
         let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
         let (file, at) =
@@ -99,6 +98,16 @@ impl World {
             Ok(())
         });
         shown
+    }
+
+    /// One step of `relay eject`.
+    pub fn read_other_copies(&mut self, node: usize, reading: Reading) {
+        if self.is_awake(Who::Node(node)) {
+            self.step_mirror(node, |mirror, now| {
+                mirror.read_other_copies(reading, now);
+                Ok(())
+            });
+        }
     }
 
     /// The host confirms whatever `reclaim` shows.

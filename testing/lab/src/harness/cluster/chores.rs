@@ -16,12 +16,18 @@ impl Cluster {
         (0..self.nodes.len()).filter(|&index| !self.nodes[index].is_retired).collect()
     }
 
-    /// Waits until each node in turn has said that a disk can go.
+    /// Waits until each node in turn has given the all-clear.
     pub async fn until_all_clear(&mut self) -> Result<()> {
         for index in self.present_nodes().into_iter().rev() {
             self.until_clear(index).await?;
         }
         self.check_alive()
+    }
+
+    /// Waits until the node says that its disk can go.
+    pub async fn eject(&self, index: usize) -> Result<()> {
+        let wait = format!("--wait={}s", super::PATIENCE.as_secs());
+        self.command(&["relay", "eject", &wait], &self.nodes[index].daemon.dir).await.map(drop)
     }
 
     pub async fn replace_disk(&mut self, index: usize) -> Result<()> {

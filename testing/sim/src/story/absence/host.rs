@@ -1,11 +1,12 @@
 //! The host's chores, each done as the manual says.
 
-use super::{Absence, DAY, Told, require};
+use super::{Absence, DAY, SECOND, Told, require};
 use crate::{
     Promise,
     story::chores::NEWS_TAKES,
     world::{MAX_NODES, Stop, Who},
 };
+use sealrun_mirror::census::Reading;
 use sealrun_storage::fake::FakeDisk;
 use std::collections::BTreeSet;
 
@@ -53,6 +54,12 @@ impl Absence {
                 self.note("host: copied a node's folder to another disk", node);
             }
             7 if self.world().now < DAY => self.world().leap(2 * DAY),
+            8 => {
+                self.spoil_another_copy(node);
+                self.eject(node)?;
+                self.replace_disk(node);
+            }
+            // The disk dies.
             _ => self.replace_disk(node),
         }
         Ok(())
@@ -71,6 +78,41 @@ impl Absence {
     pub(super) fn reboot(&mut self, node: usize) {
         self.world().stop(Who::Node(node), Stop::PowerLoss);
         self.note("host: rebooted a node", node);
+    }
+
+    /// Returns once the disk can go, which must leave a sound copy of every result.
+    pub(super) fn eject(&mut self, node: usize) -> Told {
+        self.world().report.count("host: ejected a disk");
+        self.world().read_other_copies(node, Reading::Begin);
+        // A node's report is up to a second old.
+        self.run_for(SECOND * 6 / 5)?;
+        self.wait(|it| {
+            it.world().read_other_copies(node, Reading::Prolong);
+            let verdict = it.world().verdict(node);
+            (!verdict.lets_this_disk_go()).then(|| format!("no eject: {}", verdict.details()))
+        })?;
+        let world = &self.story.world;
+        let others = self.nodes().into_iter().filter(|&it| it != node);
+        let others = Vec::from_iter(others.map(|it| world.nodes[it].address));
+        world.checker.owed_blobs(world.now).iter().try_for_each(|owed| {
+            let what = format!("the last sound copy of {:?} is ejected", owed.job);
+            require(self.story.copies_on_mirrors(owed, &others) > 0, Promise::Custody, what)
+        })
+    }
+
+    /// Of a large result that this member has too. Nothing has read it since.
+    fn spoil_another_copy(&mut self, node: usize) {
+        let (members, world) = (self.members(), &self.story.world);
+        let holds = |owed, node: usize| {
+            members.contains(&node)
+                && self.story.copies_on_mirrors(owed, &[world.nodes[node].address]) > 0
+        };
+        let owed = world.checker.owed_blobs(world.now);
+        let Some(owed) = owed.iter().find(|it| holds(it, node)) else { return };
+        if let Some(&other) = members.iter().find(|&&it| it != node && holds(owed, it)) {
+            world.spoil_piece(other, owed.blob.id, 0);
+            self.world().report.count("fault: a copy rotted before an eject");
+        }
     }
 
     pub(super) fn replace_disk(&mut self, node: usize) {

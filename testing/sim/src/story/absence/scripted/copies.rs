@@ -1,6 +1,7 @@
 //! What must have been copied before the all-clear, and before a former member drops anything.
 
 use super::*;
+use sealrun_mirror::census::Reading;
 use sealrun_mirror::wire::{Ask, Body, Topic};
 
 #[test]
@@ -78,6 +79,43 @@ fn a_drain_counts_only_copies_that_have_been_read() -> Told {
     it.drain(leaver);
     it.retire_once_drained(leaver)?;
     it.check_estate()
+}
+
+#[test]
+fn an_eject_counts_only_copies_that_were_read_since_it_began() -> Told {
+    let (mut it, [leaver, a, b]) = Absence::settled(0, 3)?;
+    it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+    it.estate.results = it.run_reagents(OWNER)?;
+    it.run_for(A_WHILE)?;
+    it.world().switch_off(WORKER);
+    it.eject(leaver)?;
+    let (job, world) = (it.estate.results[0], it.world());
+    let owed = world.checker.owed_blobs(world.now).into_iter().find(|it| it.job == job);
+    let blob = owed.expect("nobody has collected it").blob.id;
+    [a, b].into_iter().for_each(|node| world.spoil_piece(node, blob, 0));
+    it.eject(leaver)?;
+    it.replace_disk(leaver);
+    it.await_all_clear()?;
+    it.check_estate()
+}
+
+#[test]
+fn a_reading_withholds_no_all_clear_and_ends_with_its_command() -> Told {
+    let (mut it, [leaver, other, _]) = Absence::settled(0, 3)?;
+    it.estate.results = it.run_reagents(OWNER)?;
+    it.run_for(A_WHILE)?;
+    it.world().switch_off(WORKER);
+    it.await_all_clear()?;
+    it.world().read_other_copies(leaver, Reading::Begin);
+    it.wait(|it| it.world().verdict(leaver).unread.is_none().then(|| "no reading".into()))?;
+    let verdict = it.world().verdict(leaver);
+    assert!(verdict.is_clear() && !verdict.lets_this_disk_go(), "{}", verdict.details());
+    it.reboot(other);
+    it.mend_nodes();
+    it.eject(leaver)?;
+    it.run_for(A_WHILE)?;
+    assert!(!it.world().verdict(leaver).lets_this_disk_go(), "a reading outlives its command");
+    Ok(())
 }
 
 #[test]
