@@ -78,6 +78,7 @@ name!(/** Names one unbroken history of a worker's journal. */ Epoch, 16, hex "e
 name!(/** Names one grant. It is random, so it never comes back. */ GrantId, 16, hex "grant ID");
 name!(/** Random; it is all that a reader of sealed pieces needs. */ BlobId, 16, hex "blob ID");
 name!(/** Stands for a key in a fleet. */ KeyName, 16, hex "name of a key");
+name!(/** A short digest of a sheet, or of one of its rows. */ RowName, 16, hex "name of a row");
 name!(/** Taken from the hash of a session's encapsulation. */ SessionId, 16, hex "session ID");
 
 /// Key material, which is never printed.

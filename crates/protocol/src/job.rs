@@ -5,6 +5,7 @@ pub use crate::action::Action;
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec, compat,
     limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
+    row::Row,
     signed::{Signed, Verifier, VerifyError},
     source::Source,
 };
@@ -53,6 +54,9 @@ pub struct Request {
     pub sources: Option<Vec<Source>>,
     #[cbor(n(14), decode_with = "compat::or_default")]
     pub key_status: Option<KeyStatus>,
+    /// For a sheet's row without a key, if the worker's card says that it knows rows.
+    #[n(17)]
+    pub row: Option<Box<Row>>,
 }
 
 /// What the client knew of a request's key. A task's `require_key` may change after it was signed.
@@ -129,10 +133,10 @@ pub enum Verdict {
     /// It will not start now, but may have run.
     #[n(3)]
     Unknown(#[n(0)] String),
-    /// Its key belongs to this job with the same content, whose statements are its answer.
+    /// Its key or row belongs to this job with the same content, whose statements are its answer.
     #[n(4)]
     Alias(#[n(0)] JobId),
-    /// Its key belongs to this job with other content, which may have run. The text says what differs.
+    /// Its key or row belongs to this job, which may have run. The text says what differs.
     #[n(5)]
     Conflict(#[n(0)] JobId, #[n(1)] Option<String>),
     /// The worker no longer has the outcome. It is past retention, deleted, or [`Summary::lost`].

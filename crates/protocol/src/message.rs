@@ -9,6 +9,7 @@ use crate::{
     history,
     job::Blob,
     mailbox::MailboxKey,
+    row,
     signed::Signed,
     source::{Loan, Permit},
 };
@@ -94,6 +95,9 @@ pub enum ClientMessage {
     /// [`WorkerMessage::Loan`] once that job has ended.
     #[n(27)]
     Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
+    /// Asks what jobs these rows have had. The number comes back.
+    #[n(56)]
+    Rows(#[n(0)] u64, #[n(1)] Vec<row::Names>),
 }
 
 impl compat::Message for ClientMessage {
@@ -233,6 +237,9 @@ pub enum WorkerMessage {
     /// Answers [`ClientMessage::Request`] for one that never became a job, with the job that it repeats, if any.
     #[n(31)]
     Settled(#[n(0)] JobId, #[n(1)] Option<JobId>),
+    /// One for each row that was asked about. `None` for too many, or for a user with no grant.
+    #[n(56)]
+    Rows(#[n(0)] u64, #[n(1)] Option<Vec<Option<row::Past>>>),
 }
 
 /// What a client needs before it signs a request.

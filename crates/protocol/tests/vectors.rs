@@ -89,6 +89,7 @@ fn make() -> Value {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        row: None,
         readers: None,
         files: None,
         sources: None,

@@ -37,6 +37,8 @@ pub struct Config {
     /// Jobs that may run at once.
     pub slots: usize,
     pub max_keys: usize,
+    /// How many jobs of sheets' rows without keys are remembered past their retention.
+    pub max_rows: u64,
     /// How long an ended job is kept at least.
     #[serde(rename = "retention", deserialize_with = "retention")]
     pub retention_ms: u64,
@@ -193,6 +195,7 @@ impl Default for Config {
             mirrors: Vec::new(),
             slots: 4,
             max_keys: 1_000_000,
+            max_rows: 1_000_000,
             retention_ms: RETENTION_MS,
             sandbox: true,
             hide: Vec::new(),

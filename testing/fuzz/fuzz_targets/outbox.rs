@@ -57,6 +57,7 @@ fn segment() -> Vec<u8> {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        row: None,
         readers: None,
         files: None,
         sources: None,

@@ -314,7 +314,8 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::Delete(job), WorkerMessage::Deleted(of) | WorkerMessage::Missing(of)) => {
             job == of
         }
-        (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _)) => number == of,
+        (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _))
+        | (ClientMessage::Rows(number, _), WorkerMessage::Rows(of, _)) => number == of,
         (ClientMessage::Coordinator(call), WorkerMessage::Coordinator(of, _)) => call.number == *of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,
         (ClientMessage::SharedBy(job), WorkerMessage::SharedBy(of, _))

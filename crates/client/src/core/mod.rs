@@ -38,6 +38,7 @@ mod peer;
 mod plan;
 mod record;
 mod repeats;
+mod rows;
 mod seen;
 
 pub use abridged::Abridged;

@@ -10,6 +10,7 @@ use sealrun_protocol::{
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
+    row::Row,
     signed::Signed,
     source::Source,
 };
@@ -38,6 +39,8 @@ pub struct Draft {
     /// Its result is to be saved. See [`Fact::Unsaved`].
     pub wants_files: bool,
     pub intent: Option<Hash>,
+    /// It is left out of the request unless the worker knows rows.
+    pub row: Option<Row>,
     /// Of the set that it belongs to, which is by default all that is planned with it.
     pub spread: Option<Spread>,
 }
@@ -158,6 +161,7 @@ impl Draft {
             leave: false,
             wants_files: false,
             spread: None,
+            row: None,
             intent,
         }
     }
@@ -528,6 +532,7 @@ impl Core {
             readers,
             sources: draft.sources,
             key_status: None,
+            row: draft.row.filter(|_| self.book.knows_rows(worker)).map(Box::new),
         })
     }
 

@@ -184,6 +184,9 @@ impl<D: Disk> Worker<D> {
                 self.find_key(caller, key)?
             }
             ClientMessage::Find(_) => {}
+            ClientMessage::Rows(number, asked) => self.list_rows(caller, number, asked)?,
+            ClientMessage::Watch(job, _) | ClientMessage::CancelId(job)
+                if self.answer_dropped_row(caller, job)? => {}
             ClientMessage::Unknown(it) => {
                 self.sessions.send(session, WorkerMessage::Unsupported(it))
             }

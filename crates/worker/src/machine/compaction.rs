@@ -200,6 +200,7 @@ impl<D: Disk> Worker<D> {
             Record::Accepted(accepted) => accepted.head,
             Record::Settled(head, _) => *head,
             Record::Ended(job, _, None) => return self.move_old_outcome(*job, record, seq),
+            Record::Row(row) => return self.review_row(row.job, seq),
             Record::SpentKey(spent)
                 if self.state.keys.home(&spent.key) == Some(KeyHome::Spent(seq)) =>
             {
@@ -322,6 +323,7 @@ impl<D: Disk> Worker<D> {
             };
             self.record(Record::SpentKey(spent))?;
         }
+        self.keep_row_ending(job, known)?;
         self.state.jobs.remove(&job);
         self.state.sharing.remove(&job);
         self.state.filings.jobs.remove(&job);

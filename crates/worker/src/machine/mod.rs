@@ -47,6 +47,7 @@ mod recording;
 mod recovery;
 mod replies;
 mod report;
+mod rows;
 mod scheduler;
 mod sessions;
 mod settings;

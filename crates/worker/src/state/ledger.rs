@@ -25,8 +25,9 @@ const SPELLING: Range<usize> = 32..40;
 #[cbor(transparent)]
 pub struct KeyId(#[cbor(n(0), with = "minicbor::bytes")] [u8; 40]);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct NameId([u8; NAME.end]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct NameId(#[cbor(n(0), with = "minicbor::bytes")] [u8; NAME.end]);
 
 #[derive(Default)]
 pub struct Ledger {

@@ -8,6 +8,7 @@ pub mod filings;
 pub mod ledger;
 pub mod pauses;
 pub mod record;
+pub mod rows;
 mod sharing;
 
 use clock::{Clock, Skip};
@@ -60,6 +61,7 @@ pub struct State {
     /// A tree, because a hash table of this size stalls and doubles its memory when it grows.
     pub jobs: BTreeMap<JobId, Job>,
     pub keys: Ledger,
+    pub rows: rows::Rows,
     pub filings: Filings,
     pub sharing: sharing::Sharing,
     /// Each entry that accepts jobs, with their grants, and with `None` if any is shared.
@@ -241,6 +243,7 @@ impl State {
             }
             Record::Coordinator(fleet, it) => self.books.entry(*fleet).or_default().apply(it),
             Record::Claim(job, claim) => self.apply_claim(*job, *claim),
+            Record::Row(row) => self.rows.apply(row, seq),
             Record::SpentKey(spent) => {
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
                 self.keys.refold(spent.key, spent.refolded);

@@ -67,6 +67,8 @@ pub enum Record {
     Settled(#[n(0)] Head, #[n(1)] Signed),
     #[n(12)]
     SpentKey(#[n(0)] SpentKey),
+    #[n(120)]
+    Row(#[n(0)] Box<super::rows::RowJob>),
     /// Forgets one key, or all of that name's keys.
     #[n(13)]
     ForgetKeys(#[n(0)] KeyId, #[n(1)] KeyId),

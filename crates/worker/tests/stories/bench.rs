@@ -191,6 +191,7 @@ impl Bench {
             inputs: None,
             plain_inputs: None,
             key_status: None,
+            row: None,
             readers: None,
             files: None,
         };

@@ -12,6 +12,7 @@ mod pauses;
 mod recovery;
 mod replies;
 mod retention;
+mod rows;
 mod scheduling;
 mod settings;
 mod sharing;

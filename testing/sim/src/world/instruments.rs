@@ -100,6 +100,7 @@ impl World {
             inputs: None,
             plain_inputs: None,
             key_status: None,
+            row: None,
             readers: None,
             files: None,
         };

@@ -91,6 +91,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Floor(_)
         | Record::Pauses(_)
         | Record::SpentKey(_)
+        | Record::Row(_)
         | Record::ForgetKeys(..) => None,
     }
 }

@@ -1,0 +1,158 @@
+//! Remembers the jobs of sheets' rows without keys, so that a home which has lost them repeats none.
+
+use super::{
+    Result, Worker, admission::clip, commits::Step, ending::MAY_HAVE_ENDED, lookup::Work,
+    sessions::Caller,
+};
+use crate::state::{
+    Job,
+    ledger::NameId,
+    record::{Grant, Record},
+    rows::{Ids, Place, RowJob},
+};
+use sealrun_protocol::{
+    JobId, RowName,
+    job::{Request, Verdict},
+    message::WorkerMessage,
+    row::{MAX_ASKED, Names, Past, Rule},
+};
+use sealrun_storage::Disk;
+
+const OTHER_SHEET: &str = "this row has been run in another sheet, or in another version of this \
+    one; run the sheet again, which says how to choose";
+const OTHER_RERUN: &str = "another --again has given this row its new job; run the sheet without \
+    --again to get that";
+
+impl<D: Disk> Worker<D> {
+    /// The alias or conflict that an earlier job of its row makes of a request.
+    pub(super) fn row_verdict(
+        &mut self,
+        request: &Request,
+        grant: &Grant,
+    ) -> Result<Option<Verdict>> {
+        let Some(row) = request.row.as_ref().filter(|_| request.key.is_none()) else {
+            return Ok(None);
+        };
+        let (ids, contents) = (Ids::of(NameId::new(&grant.name), row), self.contents(request));
+        // A source's key may have come to name another job, and then it is other work.
+        let mut earlier = |id: Option<RowName>| {
+            let found = self.row_job(id.and_then(|id| self.state.rows.place(id)))?;
+            Result::Ok(found.filter(|it| it.contents.iter().any(|it| contents.contains(it))))
+        };
+        let (own, meant) = (earlier(Some(ids.own))?, earlier(Some(ids.meant))?);
+        let (given, rerun) = (earlier(Some(ids.given))?, earlier(ids.step)?);
+        // Unless the task has changed, `meant` numbers replicates better: it sees through spellings.
+        let given = given.filter(|it| it.contents[1] != contents[1]);
+        let conflict = |with: &RowJob, why: &str| Verdict::Conflict(with.job, Some(why.into()));
+        let answering = match row.rule {
+            Rule::After(_) => return Ok(rerun.map(|it| conflict(&it, OTHER_RERUN))),
+            Rule::Own => own,
+            Rule::Resume => own.or(meant).or(given),
+            Rule::First => match given.iter().chain(&meant).max_by_key(|it| it.number) {
+                Some(newest) if newest.ids.own != ids.own => {
+                    return Ok(Some(conflict(newest, OTHER_SHEET)));
+                }
+                _ => own,
+            },
+        };
+        let Some(RowJob { job, .. }) = answering else { return Ok(None) };
+        Ok(Some(match self.reader_change(request, job)? {
+            None => Verdict::Alias(job),
+            why => Verdict::Conflict(job, why),
+        }))
+    }
+
+    /// What must be committed together with a request's acceptance.
+    pub(super) fn row_record(
+        &self,
+        job: JobId,
+        request: &Request,
+        grant: &Grant,
+    ) -> Option<Record> {
+        let row = request.row.as_ref().filter(|_| request.key.is_none())?;
+        let (user, number) = (NameId::new(&grant.name), self.state.rows.next_number);
+        let (ids, contents) = (Ids::of(user, row), self.contents(request));
+        Some(Record::Row(RowJob { job, number, user, ids, contents, summary: None }.into()))
+    }
+
+    pub(super) fn list_rows(&mut self, caller: Caller, number: u64, asked: Vec<Names>) -> Result {
+        let user = self.state.grant_of(caller.user).map(|grant| NameId::new(&grant.name));
+        let Some(user) = user.filter(|_| asked.len() <= MAX_ASKED) else {
+            self.sessions.send(caller.session, WorkerMessage::Rows(number, None));
+            return Ok(());
+        };
+        let pasts = asked.into_iter().map(|names| self.past(Ids::of_names(user, names)));
+        let answer = WorkerMessage::Rows(number, Some(pasts.collect::<Result<_>>()?));
+        self.after_commit(Step::Reply(caller.session, answer));
+        Ok(())
+    }
+
+    /// Says how a row's job ended, if it is the caller's and has been dropped. Returns whether it is.
+    pub(super) fn answer_dropped_row(&mut self, caller: Caller, job: JobId) -> Result<bool> {
+        let place = self.state.rows.place_of(job).filter(|_| !self.state.jobs.contains_key(&job));
+        let user = self.state.grant_of(caller.user).map(|grant| NameId::new(&grant.name));
+        let is_own = |it: &RowJob| it.job == job && Some(it.user) == user;
+        let Some(RowJob { summary, .. }) = self.row_job(place)?.filter(is_own) else {
+            return Ok(false);
+        };
+        let known = summary.filter(|it| it.unknown != Some(true));
+        let verdict = known.map_or(Verdict::Unknown(MAY_HAVE_ENDED.into()), Verdict::Expired);
+        self.declare(caller.session, job, verdict);
+        Ok(true)
+    }
+
+    /// For a job that is about to be dropped.
+    pub(super) fn keep_row_ending(&mut self, job: JobId, known: Job) -> Result {
+        let Some(row) = self.row_job(self.state.rows.place_of(job))? else { return Ok(()) };
+        let summary = Some(self.ending(job, known)?.summary);
+        self.record(Record::Row(RowJob { summary, ..row }.into()))
+    }
+
+    /// Carries a row's job out of an entry that is to be trimmed, unless it is dropped and too old.
+    pub(super) fn review_row(&mut self, job: JobId, seq: u64) -> Result {
+        let place = self.state.rows.place_of(job).filter(|it| it.seq == seq);
+        let Some(row) = self.row_job(place)? else { return Ok(()) };
+        let is_old = self.state.rows.next_number - row.number > self.config.max_rows;
+        if is_old && !self.state.jobs.contains_key(&job) {
+            self.state.rows.forget(&row);
+            return Ok(());
+        }
+        self.record(Record::Row(row.into()))
+    }
+
+    fn past(&mut self, ids: Ids) -> Result<Option<Past>> {
+        let places = [ids.given, ids.meant].map(|id| self.state.rows.place(id));
+        let newest = self.row_job(places.into_iter().flatten().max_by_key(|it| it.number))?;
+        let own = self.row_job(self.state.rows.place(ids.own))?;
+        let is_rerun = own.as_ref().is_some_and(|it| it.ids.step.is_some());
+        let own = own.map(|it| it.job);
+        Ok(newest.map(|it| it.job).or(own).map(|newest| Past { newest, own, is_rerun }))
+    }
+
+    fn row_job(&mut self, place: Option<Place>) -> Result<Option<RowJob>> {
+        let Some(Place { number, seq }) = place else { return Ok(None) };
+        self.find(seq, |record| match record {
+            Record::Row(row) if row.number == number => Some(Some(RowJob::clone(row))),
+            _ => None,
+        })
+    }
+
+    fn contents(&self, request: &Request) -> [RowName; 2] {
+        let task = request.task().and_then(|name| self.config.tasks.get(name));
+        let canonical = task.and_then(|task| task.canonical(&request.params).ok());
+        let inputs = request.input_contents()[0];
+        [&request.params, canonical.as_ref().unwrap_or(&request.params)]
+            .map(|params| request.content_with(params, inputs).into())
+    }
+
+    /// A repeat must not pass for a change of who may read the job.
+    fn reader_change(&mut self, request: &Request, job: JobId) -> Result<Option<String>> {
+        let known = self.state.jobs.get(&job).filter(|_| request.readers.is_some());
+        let Some(&known) = known else { return Ok(None) };
+        let Work::Whole(first, _) = Work::of(&self.accepted(job, known)?, &self.config.tasks)?
+        else {
+            return Ok(None);
+        };
+        Ok(request.reader_change(first.readers.as_deref().unwrap_or_default()).map(clip))
+    }
+}
