@@ -261,7 +261,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// A deposit is part of finishing a job, for which a mirror that is short of space keeps room.
-    fn may_deposit(&self) -> bool {
+    pub(super) fn may_deposit(&self) -> bool {
         self.commits.uncommitted_bytes() < MAX_UNCOMMITTED_BYTES
             && self.commits.served_bytes() < MAX_SERVED_BYTES
             && self.journal.has_room_on_disk()

@@ -35,7 +35,7 @@ pub struct KeyUse {
     pub job: JobId,
     pub work: Work,
     pub expired: Option<Summary>,
-    entry: Match,
+    pub(super) entry: Match,
     accepted_ms: Option<u64>,
 }
 
@@ -212,7 +212,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Each with its spelling, if a guess found it.
-    fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(Option<String>, KeyUse)>> {
+    pub(super) fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(Option<String>, KeyUse)>> {
         let (mut all, mut others) = (Vec::new(), job_key::lookalikes(key));
         let (own, bare) = (job_key::form(key, Case::Kept), job_key::unpadded(key));
         let (family, filed) = (Family::of(key), self.state.keys.padded(Family::of(&bare)));
@@ -357,7 +357,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// An older entry may not say what its key named, and then counts as shared.
-    fn is_shared(&self, used: &KeyUse) -> bool {
+    pub(super) fn is_shared(&self, used: &KeyUse) -> bool {
         match (used.entry.scope, used.work.task()) {
             (Some(KeyScope::Worker), _) | (None, None) => true,
             (_, task) => task.is_some_and(|task| self.shares_key(task, used.accepted_ms)),
@@ -374,7 +374,7 @@ impl<D: Disk> Worker<D> {
         Ok(codec::decode::<Request>(&request.body)?.key)
     }
 
-    fn shared_uses(&mut self, key: &str) -> Result<Vec<KeyUse>> {
+    pub(super) fn shared_uses(&mut self, key: &str) -> Result<Vec<KeyUse>> {
         let mut uses = Vec::new();
         for entry in self.state.keys.matches(key, Case::Folded) {
             let used = self.key_use(entry)?;
@@ -395,7 +395,7 @@ impl<D: Disk> Worker<D> {
         })
     }
 
-    fn key_use(&mut self, entry: Match) -> Result<KeyUse> {
+    pub(super) fn key_use(&mut self, entry: Match) -> Result<KeyUse> {
         match entry.home {
             KeyHome::Job(job) => {
                 let accepted = self.accepted(job, self.state.jobs[&job])?;
