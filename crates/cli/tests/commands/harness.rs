@@ -39,7 +39,11 @@ params.input = { type = "file" }
 "#;
 
 /// A folder in which commands run, with `$SEALRUN_HOME` at `owner` unless another is named.
-pub struct Scratch(TempDir);
+pub struct Scratch {
+    dir: TempDir,
+    /// Every command gets these.
+    pub variables: Vec<(&'static str, String)>,
+}
 
 pub struct Lab {
     pub worker: Process,
@@ -64,11 +68,11 @@ pub struct Ran {
 
 impl Scratch {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { dir: tempfile::tempdir().unwrap(), variables: Vec::new() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.dir.path().join(name)
     }
 
     /// `line` is split as a shell would.
@@ -99,11 +103,12 @@ impl Scratch {
         let logs = ["out", "err"].map(|end| self.path(&format!("log-{number}.{end}")));
         let child = program
             .args(shlex::split(line).unwrap())
-            .current_dir(self.0.path())
+            .current_dir(self.dir.path())
             .env("SEALRUN_HOME", self.path(home))
             // Each party's memo is then in its own folder, and none is left behind.
             .env("SEALRUN_RUNTIME_DIR", "runtime")
             .env("SEALRUN_PARENT_PID", std::process::id().to_string())
+            .envs(self.variables.iter().cloned())
             .envs(variables.iter().copied())
             .stdin(Stdio::null())
             .stdout(File::create(&logs[0]).unwrap())

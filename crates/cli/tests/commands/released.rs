@@ -3,6 +3,7 @@
 //!
 //! A worker drops nothing before it has run for 7 days, so they last whatever the date.
 
+mod inputs;
 mod people;
 mod work;
 
@@ -24,7 +25,8 @@ const V0_3: &str = "b077754";
 const V0_4: &str = "3df5ca70";
 /// The first to write format 5.
 const FORMAT_5: &str = "ddc48bfc";
-const RELEASES: [&str; 6] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4, FORMAT_5];
+const V0_5: &str = "bc8a5821";
+const RELEASES: [&str; 7] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -61,7 +63,7 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["small", "failed", "large"] {
@@ -79,7 +81,7 @@ fn released_proofs_vouch_for_what_is_fetched_today() {
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         let unsent = saved(&old, "unsent.json");
@@ -143,9 +145,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [6, 6]);
+    assert_eq!(versions(), [7, 7]);
     old.run("jobs").exits(0);
-    assert_eq!(saved(&old, "owner/relays.json")["version"], 6);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 7);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));

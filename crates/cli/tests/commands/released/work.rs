@@ -4,12 +4,12 @@ use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
-use super::{FORMAT_5, V0_4, start_fleet, start_relay, unpack};
+use super::{FORMAT_5, V0_4, V0_5, start_fleet, start_relay, unpack};
 use crate::harness::{Scratch, eventually};
 
 #[test]
 fn its_sheets_are_resumed_with_or_without_keys() {
-    [V0_4, FORMAT_5].into_iter().for_each(resume_sheets);
+    [V0_4, FORMAT_5, V0_5].into_iter().for_each(resume_sheets);
 }
 
 fn resume_sheets(release: &str) {
@@ -75,7 +75,7 @@ fn so_do_those_of_a_worker_that_stays_off() {
 }
 
 fn in_each_fleet(check: fn(&Scratch)) {
-    for release in [V0_4, FORMAT_5] {
+    for release in [V0_4, FORMAT_5, V0_5] {
         let (old, listen) = unpack(release);
         let _relay = start_relay(&old, listen);
         let _workers = start_fleet(&old);
