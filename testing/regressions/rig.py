@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import datetime
 import json
 import os
 import random
@@ -171,6 +172,8 @@ class Rig:
     def __init__(self, relays=1, tls=False, relay_flags=()):
         need(BINARY.exists(), "no target/release/sealrun: build it, or set SEALRUN_BIN")
         self.dir = Path(tempfile.mkdtemp(prefix="case-"))
+        # Outside the rig's folder, which scripts copy, fill and delete.
+        self.logs = Path(tempfile.mkdtemp(prefix=f"logs-{self.dir.name}-"))
         self.lab = self.dir / "lab"
         self.lab.mkdir()
         self.counter, self.task = self.lab / "counter", self.lab / "task"
@@ -197,6 +200,9 @@ class Rig:
     def __exit__(self, *_):
         for name in list(self.processes):
             self.kill(name)
+        for log in [*self.dir.glob("*.out"), *self.dir.glob("*.err")]:
+            with contextlib.suppress(OSError):
+                log.rename(self.logs / log.name)
         for mount in self.mounts:
             subprocess.run(["umount", "--lazy", mount])
         subprocess.run(["rm", "-rf", self.dir], stderr=subprocess.DEVNULL)
@@ -230,7 +236,17 @@ class Rig:
     def env(self, user):
         return {**os.environ, "SEALRUN_HOME": str(self.dir / user)}
 
+    def note(self, *words):
+        """For whoever reads the logs of a failure."""
+        with contextlib.suppress(OSError), open(self.logs / "commands.err", "a", errors="replace") as log:
+            print(
+                f"{datetime.datetime.now(datetime.UTC):%T.%f}",
+                *(str(it)[-300:] for it in words[:30]),
+                file=log,
+            )
+
     def spawn(self, name, *args, user="alice", env=None):
+        self.note("start", name, *args)
         with open(self.dir / f"{name}.out", "ab") as out, open(self.dir / f"{name}.err", "ab") as err:
             self.processes[name] = subprocess.Popen(
                 [BINARY, *map(str, args)],
@@ -242,6 +258,7 @@ class Rig:
         return self.processes[name]
 
     def kill(self, name):
+        self.note("kill", name)
         process = self.processes.pop(name)
         process.send_signal(signal.SIGKILL)
         process.wait()
@@ -255,6 +272,7 @@ class Rig:
             text=True,
             timeout=300,
         )
+        self.note(f"{user} got {done.returncode}:", *args[:12], repr(done.stderr.strip()))
         need(
             not ok or done.returncode == 0,
             f"`{' '.join(map(str, args[:2]))}` exited {done.returncode}: {done.stderr.strip()[-150:]!r}",

@@ -8,18 +8,25 @@ expected-failures.txt are open bugs, which may fail, but only for the reason tha
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
+import index
+from index import HERE, Cost, Script
+
 ROOT = HERE.parents[1]
 LIMIT_S = 600
 SKIPPED = 77
+CORES = len(os.sched_getaffinity(0))
 # When the caller's shell ends, Linux wakes every stopped process of its group (see exit(3)). So each
 # script has a group of its own. The caller's signals miss that, so it is told to end with this program.
 DETACHED = ["setpriv", "--pdeathsig", "KILL", "setsid"]
@@ -28,27 +35,53 @@ ISOLATED = ["unshare", "--net", "--ipc", "--mount", "--pid", "--fork", "--mount-
 ISOLATED += ["sh", "-c", 'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit', "sh"]
 
 
-def name_of(script: Path) -> str:
-    return f"{script.parent.name}/{script.stem}"
+@dataclass(frozen=True)
+class Result:
+    name: str
+    verdict: str
+    cost: Cost
 
 
-def execute(script: Path, env: dict[str, str]) -> tuple[int, str]:
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        os.chmod(scratch, 0o1777)  # Some scripts use a second account.
-        try:
-            done = subprocess.run(
-                [*DETACHED, *ISOLATED, sys.executable, script],
-                cwd=ROOT,
-                env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                errors="replace",
-                timeout=LIMIT_S,
-            )
-        except subprocess.TimeoutExpired:
-            return 1, f"no answer in {LIMIT_S} s"
-    return done.returncode, done.stdout.strip()
+def execute(script: Script, env: dict[str, str], scratch: str) -> tuple[int, str, Cost]:
+    began = time.monotonic()
+    with tempfile.TemporaryFile("w+", errors="replace") as output:
+        process = subprocess.Popen(
+            [*DETACHED, *ISOLATED, sys.executable, script.path],
+            cwd=ROOT,
+            env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+        )
+        limit = threading.Timer(LIMIT_S, process.kill)
+        limit.daemon = True
+        limit.start()
+        _, status, usage = os.wait4(process.pid, 0)
+        limit.cancel()
+        process.returncode = os.waitstatus_to_exitcode(status)
+        output.seek(0)
+        said = output.read().strip()
+    cost = Cost(time.monotonic() - began, usage.ru_utime + usage.ru_stime)
+    if cost.seconds >= LIMIT_S:
+        return 1, f"{said}\nFALLS SHORT: no answer in {LIMIT_S} s", cost
+    return process.returncode, said, cost
+
+
+def keep_evidence(script: Script, scratch: Path, said: str, folder: Path) -> str:
+    """Saves the logs of its rigs, and returns the ends of the newest, as CI may keep only what is printed."""
+    folder.mkdir(parents=True, exist_ok=True)
+    kept = Path(tempfile.mkdtemp(prefix=script.name.replace("/", "-") + "-", dir=folder))
+    (kept / "output").write_text(said + "\n")
+    logs = [it for end in ("out", "err") for it in scratch.glob(f"*case-*/*.{end}") if it.is_file()]
+    logs = sorted((it for it in logs if it.stat().st_size), key=lambda it: it.stat().st_mtime)
+    for log in logs:
+        shutil.copy(log, kept / f"{log.parent.name}-{log.name}")
+    ends = [
+        f"\n{log.name}: {line[:240]}"
+        for log in [it for it in logs if it.suffix == ".err"][-6:]
+        for line in log.read_text(errors="replace").splitlines()[-12:]
+    ]
+    return "".join(ends) + f"\nits logs are in {kept}"
 
 
 def expected_failures() -> dict[str, str]:
@@ -61,46 +94,97 @@ def fails_for(reason: str, said: str) -> bool:
     return all(re.search(reason, case) for case in said.split("FALLS SHORT: ")[1:] or [said])
 
 
-def judge(script: Path, env: dict[str, str], reason: str | None) -> str:
-    began = time.monotonic()
-    code, said = execute(script, env)
-    if code == SKIPPED:
-        verdict = "skipped"
-    elif code == 0:
-        verdict = "xpassed" if reason else "passed"
-    else:
-        verdict = "xfailed" if reason and fails_for(reason, said) else "failed"
-    detail = {"passed": "", "failed": "\n" + said[-3000:]}.get(verdict, ": " + said.split("\n")[-1][-200:])
-    print(f"{verdict} {name_of(script)} ({time.monotonic() - began:.0f} s){detail}", flush=True)
-    return verdict
+def judge(script: Script, env: dict[str, str], reason: str | None, evidence: Path) -> Result:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        os.chmod(scratch, 0o1777)  # Some scripts use a second account.
+        code, said, cost = execute(script, env, scratch)
+        if code == SKIPPED:
+            verdict = "skipped"
+        elif code == 0:
+            verdict = "xpassed" if reason else "passed"
+        else:
+            verdict = "xfailed" if reason and fails_for(reason, said) else "failed"
+        detail = "" if verdict == "passed" else ": " + said.split("\n")[-1][-200:]
+        if verdict == "failed":
+            detail = "\n" + said[-3000:] + keep_evidence(script, Path(scratch), said, evidence)
+    sys.stdout.write(f"{verdict} {script.name} ({cost.seconds:.0f} s){detail}\n")
+    sys.stdout.flush()
+    return Result(script.name, verdict, cost)
+
+
+def run_queue(
+    scripts: list[Script], run: Callable[[Script], Result], most: int, cores: float
+) -> list[Result]:
+    """Starts the longest first, as long as those that run need no more than these cores on average."""
+    running: dict[Future[Result], float] = {}
+    started = []
+    with ThreadPoolExecutor(most) as pool:
+        for script in sorted(scripts, key=lambda it: -it.cost.seconds):
+            while running and (len(running) == most or sum(running.values()) + script.cost.cores > cores):
+                for done in wait(running, return_when=FIRST_COMPLETED).done:
+                    del running[done]
+            started.append(pool.submit(run, script))
+            running[started[-1]] = script.cost.cores
+            # A set-up needs far more than a script's average, so they must not all come at once.
+            time.sleep(2 / CORES)
+    return [it.result() for it in started]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--control", action="store_true", help="leave each trigger out, so that all pass")
+    add("-j", type=int, default=3 * CORES, help="the most scripts at a time")
+    add("--area", action="append", choices=index.AREAS, help="run only this area's scripts")
+    add("--quickest", type=int, metavar="N", help="run only the N quickest")
+    add("--timed", action=argparse.BooleanOptionalAction, help="run only, or none of, those that judge time")
+    add("--repeat", type=int, default=1, metavar="N", help="run each N times, to find a race")
+    add("--record", action="store_true", help="save what each script cost in costs.tsv")
+    add("--evidence", type=Path, default=ROOT / "target/failed-scripts", help="where failures' logs go")
+    add("words", nargs="*", help="run only the scripts whose names have one of these")
+    return parser.parse_args()
+
+
+def choose(scripts: list[Script], args: argparse.Namespace) -> list[Script]:
+    chosen = [
+        it
+        for it in scripts
+        if any(word in it.name for word in args.words or [""])
+        and (not args.area or it.areas & set(args.area))
+        and args.timed in (None, it.judges_time)
+    ]
+    return sorted(chosen, key=lambda it: it.cost.seconds)[: args.quickest] * int(args.repeat)
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
-    parser.add_argument("-j", type=int, default=os.cpu_count(), help="scripts at a time")
-    parser.add_argument("words", nargs="*", help="run only the scripts whose names have one of these")
-    args = parser.parse_args()
-
-    scripts = sorted(HERE.glob("*/*.py"))
+    args = parse_arguments()
+    scripts = index.scripts()
     open_bugs = expected_failures()
-    if unknown := open_bugs.keys() - set(map(name_of, scripts)):
+    if unknown := open_bugs.keys() - {it.name for it in scripts}:
         sys.exit(f"expected-failures.txt names no script with {sorted(unknown)}")
-    chosen = [it for it in scripts if any(word in name_of(it) for word in args.words or [""])]
+    chosen = choose(scripts, args)
     if not chosen:
-        sys.exit(f"no script matches {args.words}")
+        sys.exit("no script matches")
 
     imports = [str(HERE), str(ROOT / "testing/outside"), *filter(None, [os.environ.get("PYTHONPATH")])]
     env = os.environ | {"PYTHONPATH": ":".join(imports), "PYTHONDONTWRITEBYTECODE": "1"}
     if args.control:
         env["CONTROL"] = "1"
         open_bugs.clear()
-    with ThreadPoolExecutor(args.j) as pool:
-        verdicts = list(pool.map(lambda it: judge(it, env, open_bugs.get(name_of(it))), chosen))
-    for script, verdict in zip(chosen, verdicts, strict=True):
-        if news := {"failed": "FAILED", "xpassed": "PASSED, although it is listed as open"}.get(verdict):
-            print(f"{name_of(script)} {news}")
-    counts = Counter(verdicts)
+
+    def run(script: Script) -> Result:
+        return judge(script, env, open_bugs.get(script.name), args.evidence)
+
+    results = run_queue([it for it in chosen if not it.judges_time], run, args.j, CORES / 2)
+    results += run_queue([it for it in chosen if it.judges_time], run, min(args.j, 2 * CORES), CORES / 3)
+    if args.record:
+        index.save_costs({it.name: it.cost for it in results if it.verdict not in ("failed", "skipped")})
+    for result in results:
+        if news := {"failed": "FAILED", "xpassed": "PASSED, although it is listed as open"}.get(
+            result.verdict
+        ):
+            print(f"{result.name} {news}")
+    counts = Counter(it.verdict for it in results)
     print(f"open bugs: {counts['xfailed']} showed, {counts['xpassed']} did not")
     print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     return 1 if counts["failed"] else 0
