@@ -91,10 +91,10 @@ may lack an earlier one that some mirror has kept. That holds for four targets a
 66,971 to 1,365,667 states, if the second start has the first one's disk or hears every mirror. It fails if the founder asks only
 the survivors, or if a handover outranks the root.
 
-**It also fails for an old disk that does not hear every mirror.** A, B and C decide on A, D and E, and A and B are lost
+**It first failed for an old disk that does not hear every mirror.** A, B and C decide on A, D and E, and A and B are lost
 before anybody learns of it. The worker founds a set on C. The decision then reaches D and E, and they elect an old backup
-while C is silent. That takes three lost disks, so it is only [listed](../docs/spec/guarantees.md#what-is-not), and a test
-keeps the trace. A founder could prevent it by having every mirror with a copy learn the root before it commits.
+while C is silent. So a founder now has every mirror with a copy learn the root before it commits. The search then holds for
+any disk, and the flaw `TellsOnlyFounders` keeps the trace. [The bug's page](bugs/a-rebuilt-worker-believes-a-mirror-that-went-back.md) has the rest.
 
 ## What is not covered
 

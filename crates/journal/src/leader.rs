@@ -106,6 +106,9 @@ impl Leader {
     /// The last entry that is on this disk and on a majority of the members, or 0.
     pub fn committed<D: Disk>(&self, manifest: &Manifest, log: &Log<D>, mirrors: &Mirrors) -> u64 {
         let committed = self.on_majority(manifest, mirrors).min(log.synced());
+        if mirrors.untold(manifest).next().is_some() {
+            return 0;
+        }
         if committed >= self.first_entry && manifest.joint().is_none() { committed } else { 0 }
     }
 
@@ -249,6 +252,10 @@ impl Leader {
             if mirrors.peers.state(old.address).is_some_and(knows) && !mirrors.is_gone(old) {
                 mirrors.announce_set(&manifest, old);
             }
+        }
+        for mirror in Vec::from_iter(mirrors.untold(&manifest).cloned()) {
+            mirrors.announce_set(&manifest, &mirror);
+            mirrors.watch(&mirror);
         }
         if manifest.change.is_none() && committed >= log.manifest_seq() {
             self.redirect(&manifest, log.manifest_seq(), mirrors);

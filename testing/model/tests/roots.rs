@@ -22,10 +22,12 @@ fn a_root_must_follow_a_search_and_outrank_the_handover() {
     }
 }
 
-/// A limit: it takes three lost disks, and silence from every mirror that has the root.
 #[test]
-fn an_old_disk_can_go_on_in_a_set_that_was_decided_before_the_root() {
-    let steps = violation(race("ADE", "C", SecondStart::AnyDisk), KEEPS_COMMITS);
+fn an_old_disk_cannot_go_on_in_a_set_that_was_decided_before_the_root() {
+    let scenario = race("ADE", "C", SecondStart::AnyDisk);
+    println!("{} states", prove(scenario));
+    let steps =
+        violation(Scenario { flaw: Some(Flaw::TellsOnlyFounders), ..scenario }, KEEPS_COMMITS);
     println!("{:?}", steps.expect("the newcomers have not heard of the root"));
 }
 
@@ -37,7 +39,9 @@ mod large {
     fn a_root_and_a_handover_lose_no_commit_that_outlived_the_two_members() {
         for target in ["ABC", "BCD", "ADE", "CDE"] {
             for founders in ["CDE", "C", "E"] {
-                for second_start in [SecondStart::OwnDisk, SecondStart::HearsEveryMirror] {
+                for second_start in
+                    [SecondStart::OwnDisk, SecondStart::HearsEveryMirror, SecondStart::AnyDisk]
+                {
                     println!("{} states", prove(race(target, founders, second_start)));
                 }
             }

@@ -186,6 +186,13 @@ impl<D: Disk> Journal<D> {
                 "a majority of its mirrors"
             }
             _ if !awaited.is_empty() => return Some(every_mirror(awaited)),
+            _ if let Some(mirror) = self.mirrors.untold(manifest).next() => {
+                return Some(format!(
+                    "mirrors with an old copy of its journal to learn of the new one: {}. \
+                     {SILENT_MIRROR_ADVICE}",
+                    mirror.address
+                ));
+            }
             _ if !majority(&[MirrorHealth::Answering]) => "space on its mirrors",
             _ if !self.log.has_room() => "space on the worker's disk",
             _ => return None,

@@ -1,6 +1,6 @@
 //! The newest set of members that is known to be decided, which mirrors may have chosen alone.
 
-use super::{Mirrors, Reply};
+use super::{Mirrors, Reply, knows};
 use crate::manifest::{Manifest, Member, contains};
 use sealrun_protocol::{
     Address, Identity,
@@ -121,6 +121,28 @@ impl Mirrors {
                 directory.want(member.address);
             }
         }
+    }
+
+    /// The mirrors that must learn of a set which was founded after a lost quorum, before anything
+    /// commits in it. The lost members may have decided on them, and they could elect an old disk.
+    pub fn untold<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = &'a Member> {
+        let id = manifest.set_id();
+        // A lab's own set is never handed to newcomers.
+        let is_due = manifest.unvouched == Some(id)
+            && id.number == 0
+            && self.sets.recorded < Some(id)
+            && !self.has_own();
+        let has_old_copy =
+            move |state: &MirrorState| knows(state) && state.tenure.is_none_or(|it| it.set < id);
+        // A running worker has given up the silent already, and no start ever does.
+        let counts =
+            |it: &Member| self.sets.recorded.is_none() || !self.peers.is_silent(it.address);
+        is_due.then(|| self.directory.all()).into_iter().flatten().filter(move |it| {
+            self.peers.state(it.address).is_some_and(has_old_copy)
+                && !contains(&manifest.members, it.address)
+                && !self.is_gone(it)
+                && counts(it)
+        })
     }
 
     /// Tells a mirror of the manifest's set, unless it has that under the worker's own signature.

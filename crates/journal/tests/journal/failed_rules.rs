@@ -52,7 +52,7 @@ fn without_a_term_record_a_refused_job_would_run() {
 
     world.restore(0, &backup);
     world.confine(0, &[A, B]);
-    world.lead(0);
+    world.lead_without(0, C);
     assert_eq!(world.payloads(0), ["refused"]);
 }
 
@@ -97,7 +97,7 @@ fn compared_by_stored_length_a_trimmed_log_would_lose_to_a_lagging_one() {
     assert!(world.entries_on(C) > world.entries_on(B));
     world.restore(0, &FakeDisk::new());
     world.confine(0, &[B, C]);
-    world.lead(0);
+    world.lead_without(0, A);
     assert_eq!(world.payloads(0), ["started"]);
 }
 

@@ -68,7 +68,7 @@ fn a_start_finishes_a_handover_with_a_member_down_and_the_other_behind() {
     seal(&mut world, &[0, 1, 2]);
     world.cuts.clear();
     world.nodes[0].up = false;
-    world.lead(0);
+    world.lead_without(0, 0);
     assert_eq!(world.payloads(0), ["kept"]);
     assert_eq!((world.journal(0).epoch(), world.journal(0).gap()), (epoch, None));
 }

@@ -22,17 +22,19 @@ fn claim(world: &mut World, node: usize, term: u64, last: Position, data: Vec<u8
 }
 
 #[test]
-fn one_liar_can_neither_fence_a_worker_nor_stop_it_from_starting() {
-    let mut world = World::running(3);
-    world.commit(0, b"started");
-    let true_prefix = world.call(1, ToMirror::Read(1, None)).1;
+fn one_liar_cannot_fence_a_worker_and_stops_only_a_rebuilt_one_until_it_is_given_up() {
     let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
     for term in [0, 1000, u64::MAX] {
-        claim(&mut world, 0, term, endless, true_prefix.clone());
+        let mut world = World::running(3);
+        world.commit(0, b"started");
+        let true_prefix = world.call(1, ToMirror::Read(1, None)).1;
+        claim(&mut world, 0, term, endless, true_prefix);
         world.run_for(60 * SECOND);
         assert_eq!(world.phase(0), Some(Phase::Leading));
-        world.restore(0, &FakeDisk::new());
+        world.cut_power(0, 0);
         world.lead(0);
+        world.restore(0, &FakeDisk::new());
+        world.lead_without(0, 0);
         assert_eq!(world.payloads(0), ["started"]);
         assert!(world.journal(0).status().term < 2000);
     }

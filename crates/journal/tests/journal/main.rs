@@ -5,6 +5,7 @@ mod liars;
 mod measure;
 mod members;
 mod moves;
+mod old_disks;
 mod pointers;
 mod random;
 mod rebuilt;

@@ -40,7 +40,8 @@ fn the_witness_stands_in_for_a_silent_holder_with_the_bytes() {
 
     // The worker's disk dies while the other holder is away.
     world.confine(0, &Vec::from_iter((0..3).filter(|&node| node != holder)));
-    rebuild(&mut world);
+    world.restore(0, &FakeDisk::new());
+    world.lead_without(0, holder);
     assert_eq!(results(&mut world, &seqs), [all(), vec![Some(result(COUNT))]].concat());
 }
 

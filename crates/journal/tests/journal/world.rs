@@ -189,6 +189,21 @@ impl World {
         self.run_until("leading", |world| world.phase(copy) == Some(Phase::Leading));
     }
 
+    /// A disk that went back waits for this member, and says so, until its owner gives that up.
+    pub fn lead_without(&mut self, copy: usize, node: usize) {
+        self.start(copy);
+        self.run_for(60 * SECOND);
+        let (address, status) = (self.address(node), self.journal(copy).status());
+        let reason = status.waiting_for.unwrap_or_default();
+        assert_eq!(status.phase, Phase::Starting);
+        assert!(
+            reason.contains(&address.to_string()) && reason.contains("declare-dead"),
+            "{reason}"
+        );
+        self.journal(copy).declare_dead(address);
+        self.run_until("leading", |world| world.phase(copy) == Some(Phase::Leading));
+    }
+
     /// Unsynced writes are kept, lost or torn according to the seed. With 0, all are lost.
     pub fn cut_power(&mut self, copy: usize, seed: u64) {
         self.copies[copy].journal = None;

@@ -2,6 +2,7 @@
 //!
 //! There is one ballot, since [`super::ballots`] has the rivals. A start that finds most of its set
 //! lost asks every mirror, and founds a set that overrides the others unless one knows better.
+//! It commits only once every mirror that had a copy has learnt of that set.
 
 use crate::{Id, Set, search::require};
 use stateright::{Model, Property};
@@ -37,6 +38,8 @@ pub enum Flaw {
     AsksOnlySurvivors,
     /// A set that mirrors have handed over replaces the root.
     HandoverOverridesRoot,
+    /// A root commits before the mirrors that had a copy have learnt of it.
+    TellsOnlyFounders,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,6 +95,8 @@ struct Start {
     is_founding: bool,
     /// These have yet to show that they know of no later set or log.
     unasked: Set,
+    /// Those that had a copy when they were asked.
+    holders: Set,
     has_won: bool,
     /// Its votes, and then the copies of its entry.
     heard: Set,
@@ -167,11 +172,13 @@ impl World {
             }
             Step::Start { set, base } => return self.start(set, base, rules),
             Step::Ask(id) => {
+                let has_copy = self.filled.has(id) || rules.members(Tenure::First).has(id);
                 let (mirror, start) = (self.mirrors[id.0], self.latest()?);
                 require(
                     mirror.tenure <= start.set.max(Tenure::Sealed) && mirror.log <= start.base,
                 )?;
                 start.unasked.set(id, false);
+                start.holders.set(id, has_copy && start.is_founding);
             }
             Step::Vote(id) => return self.vote(id, rules),
             Step::Append { start, to } => return self.append(start, to, rules),
@@ -222,13 +229,16 @@ impl World {
     }
 
     fn append(&mut self, start: u8, id: Id, rules: &Scenario) -> Option<()> {
+        let is_told = |id: Id| self.mirrors[id.0].tenure == Tenure::Root;
+        let are_all_told = self.starts[usize::from(start)].holders.ids().all(is_told)
+            || rules.flaw == Some(Flaw::TellsOnlyFounders);
         let (it, mirror) = (&mut self.starts[usize::from(start)], &mut self.mirrors[id.0]);
         let members = rules.members(it.set);
         require(it.has_won && members.has(id) && mirror.term <= Some(start))?;
         (mirror.term, mirror.log) = (Some(start), Some(start));
         if mirror.tenure == it.set && start + 1 == self.begun {
             it.heard.set(id, true);
-            if members.has_majority(|id| it.heard.has(id)) {
+            if members.has_majority(|id| it.heard.has(id)) && are_all_told {
                 self.has_forked |= !self.contains(Some(start), self.committed);
                 self.committed = Some(start);
             }

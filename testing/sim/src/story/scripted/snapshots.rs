@@ -224,6 +224,16 @@ fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result
 
 #[test]
 fn a_node_that_returns_after_two_starts_still_tells_of_a_clone() -> Result<(), Violation> {
+    hear_a_late_witness(|_| ())
+}
+
+#[test]
+fn a_node_that_returns_without_the_log_rules_out_no_clone() -> Result<(), Violation> {
+    hear_a_late_witness(|story| story.world.reclaim_after(1, Duration::ZERO))
+}
+
+/// Only node 1 knows of a clone's run, and it is silent while this happens to it.
+fn hear_a_late_witness(meanwhile: fn(&mut Story)) -> Result<(), Violation> {
     let mut story = Story::untampered()?;
     let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
     story.world.nodes[2].deaf_until = Duration::MAX;
@@ -241,6 +251,7 @@ fn a_node_that_returns_after_two_starts_still_tells_of_a_clone() -> Result<(), V
         story.world.run_for(60 * SECOND)?;
         story.world.stop(WORKER, Stop::Kill);
     }
+    meanwhile(&mut story);
     let job = story.submit("reagent", "FC2");
     for pauses in [0, 1] {
         story.world.run_for(60 * SECOND)?;

@@ -237,8 +237,15 @@ fn newcomers_have_every_left_cancel_and_small_result_when_their_set_opens() -> T
     assert_eq!(Vec::from_iter(it.members().into_iter().filter(|it| members.contains(it))), [c]);
     members.into_iter().for_each(|node| it.world().nodes[node].deaf_until = Duration::MAX);
     it.tempt(Site::empty())?;
-    let has_started = it.world().status(0).is_some_and(|it| it.state == Activity::Serving);
-    require(has_started, Promise::Custody, "two members cannot rebuild the worker")?;
+    let has_started =
+        |it: &mut Absence| it.world().status(0).is_some_and(|it| it.state == Activity::Serving);
+    require(!has_started(&mut it), Promise::Custody, "a new disk overlooks a silent member")?;
+    let silent = it.world().nodes[c].address;
+    it.world().declare_dead(0, silent);
+    it.run_for(A_WHILE)?;
+    it.story.ask_again();
+    it.run_for(A_WHILE)?;
+    require(has_started(&mut it), Promise::Custody, "two members cannot rebuild the worker")?;
     require(!it.world().checker.has_run(job), Promise::P4, "a job outran its left cancel")?;
     it.world().access.loses_surveys = false;
     it.finish()
