@@ -205,6 +205,20 @@ impl Source {
         })
     }
 
+    /// Whether [`Self::restore`] would write over any byte that is neither zero nor the same.
+    pub fn has_other_data(&self, bytes: &[u8], offset: u64) -> Result<bool, Error> {
+        let (stretch, mut differs) = (offset..offset + bytes.len() as u64, false);
+        self.each_file(stretch, |folder, path, Overlap { offset, part, .. }| {
+            let file = folder.read(path)?;
+            let len = file.metadata()?.len().saturating_sub(offset).min(part.len() as u64);
+            let mut found = vec![0; len as usize];
+            file.read_exact_at(&mut found, offset)?;
+            differs |= found.iter().zip(&bytes[part]).any(|(own, new)| *own != 0 && own != new);
+            Ok(())
+        })?;
+        Ok(differs)
+    }
+
     /// Deletes every file that [`Self::release`] may have made holes in.
     pub fn prune(&self) -> Result<(), Error> {
         self.each_file(0..self.manifest.len(), |folder, path, overlap| {

@@ -14,7 +14,7 @@ mod unpack;
 
 pub use manager::{Borrow, Call, Event, Lender, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
-pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, opened_blobs};
+pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, Trust, opened_blobs};
 pub use pick::{Extent, Pick};
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};

@@ -2,7 +2,7 @@
 
 use super::Event;
 use crate::{
-    blobs::{BlobStore, Call, JobOutput, Survey, opened_blobs},
+    blobs::{BlobStore, Call, JobOutput, Survey, Trust, opened_blobs},
     kept,
     machine::{DiskOp, Disposable, OutputDisk},
 };
@@ -181,7 +181,7 @@ impl Folders {
     }
 
     fn restore(&self, job: JobId, folder: Option<PathBuf>, blob: &Blob) -> anyhow::Result<()> {
-        let is_spent = self.output(job, folder).restore(blob)?;
+        let is_spent = self.output(job, folder).restore(blob, Trust::Blob)?;
         anyhow::ensure!(is_spent, "a part of its sealed copy cannot be read");
         Ok(())
     }

@@ -9,7 +9,7 @@ use sealrun_protocol::{
     message::Stream,
 };
 use sealrun_worker::{
-    blobs::{BlobEvent, Call, JobOutput, opened_blobs},
+    blobs::{BlobEvent, Call, JobOutput, Trust, opened_blobs},
     machine::OutputDisk,
 };
 use std::{
@@ -26,7 +26,7 @@ fn begin(world: &World, chunks: u32) -> (JobOutput, Blob) {
     let (output, key) = (world.output(), Secret([7; 32]));
     let len = output.survey(u64::MAX).unwrap().unwrap().len;
     let blob = Blob { id: blob_id(&key), key, len, chunks: output.hash().unwrap() };
-    assert_eq!(output.open(&blob, u64::MAX).unwrap().missing, [0, 1, 2, 3, 4, 5]);
+    assert_eq!(output.open(&blob, u64::MAX, Trust::Blob).unwrap().missing, [0, 1, 2, 3, 4, 5]);
     assert!((0..chunks).all(|chunk| output.seal(chunk).unwrap()));
     output.release(0..chunks).unwrap();
     (output, blob)
@@ -44,7 +44,7 @@ async fn sealing_gives_blocks_back_and_resumes_under_the_same_key() {
     world.restart_store();
     assert_eq!(opened_blobs(world.store.shelf()).unwrap(), [(JOB, blob.clone())]);
     let output = world.output();
-    assert_eq!(output.open(&blob, u64::MAX).unwrap().missing, [3, 4, 5]);
+    assert_eq!(output.open(&blob, u64::MAX, Trust::Blob).unwrap().missing, [3, 4, 5]);
     assert!((3..6).all(|chunk| output.seal(chunk).unwrap()));
     output.release(0..6).unwrap();
     assert!(used_bytes(&world, "job/out/data") < MIB);
@@ -61,17 +61,39 @@ async fn other_bytes_are_never_sealed_and_released_ones_come_back() {
     let file = fs::File::options().write(true).open(world.path("job/out/data")).unwrap();
     file.write_all_at(b"late", 13 * MIB as u64).unwrap();
     assert!(!output.seal(3).unwrap());
-    assert_eq!(output.open(&blob, u64::MAX).unwrap().missing, [3, 4, 5]);
-    output.restore(&blob).unwrap();
+    assert_eq!(output.open(&blob, u64::MAX, Trust::Blob).unwrap().missing, [3, 4, 5]);
+    output.restore(&blob, Trust::Blob).unwrap();
     let mut expected = noise(LEN);
     expected[13 * MIB..][..4].copy_from_slice(b"late");
     assert!(fs::read(world.path("job/out/data")).unwrap() == expected);
 
     // As after a power cut, since the folder was never synced.
     fs::remove_dir_all(world.path("job")).unwrap();
-    world.output().restore(&blob).unwrap();
+    world.output().restore(&blob, Trust::Blob).unwrap();
     let restored = fs::read(world.path("kept/job/out/data")).unwrap();
     assert!(restored.len() > 11 * MIB && expected.starts_with(&restored));
+}
+
+#[tokio::test]
+async fn a_trusted_folder_gets_back_what_it_released_and_keeps_its_other_data() {
+    for released in [0, 2] {
+        let world = World::new();
+        let (output, blob) = begin(&world, released);
+        assert!((released..5).all(|chunk| output.seal(chunk).unwrap()));
+        let is_foreign = || world.output().open(&blob, u64::MAX, Trust::Folder).unwrap().is_foreign;
+        assert!(!is_foreign());
+
+        // The file also ends within that piece.
+        let mut own = noise(LEN)[..13 * MIB + 4].to_vec();
+        own[13 * MIB..].copy_from_slice(b"real");
+        let file = fs::File::options().write(true).open(world.path("job/out/data")).unwrap();
+        file.write_all_at(b"real", 13 * MIB as u64).unwrap();
+        file.set_len(own.len() as u64).unwrap();
+        assert!(is_foreign());
+        assert!(world.output().restore(&blob, Trust::Folder).unwrap());
+        assert!(fs::read(world.path("job/out/data")).unwrap() == own);
+        assert!(world.output().survey(u64::MAX).unwrap().unwrap().is_whole);
+    }
 }
 
 #[tokio::test]
@@ -94,12 +116,12 @@ async fn a_file_whose_names_are_all_in_the_result_gives_its_blocks_back_at_the_l
     let (output, key) = (world.output(), Secret([7; 32]));
     let len = output.survey(u64::MAX).unwrap().unwrap().len;
     let blob = Blob { id: blob_id(&key), key, len, chunks: output.hash().unwrap() };
-    for chunk in output.open(&blob, u64::MAX).unwrap().missing {
+    for chunk in output.open(&blob, u64::MAX, Trust::Blob).unwrap().missing {
         assert!(output.seal(chunk).unwrap());
         output.release(chunk..chunk + 1).unwrap();
     }
     assert!(used_bytes(&world, names[0]) < MIB);
-    world.output().restore(&blob).unwrap();
+    world.output().restore(&blob, Trust::Blob).unwrap();
     assert!(fs::read(world.path(names[0])).unwrap() == noise(8 * MIB));
     world.output().prune(&blob).unwrap();
     assert!(names.iter().all(|name| !world.path(name).exists()));
@@ -145,7 +167,7 @@ async fn a_log_with_holes_is_read_from_its_blob() {
     let (output, key) = (world.output(), Secret([7; 32]));
     let len = output.survey(u64::MAX).unwrap().unwrap().len;
     let blob = Blob { id: blob_id(&key), key, len, chunks: output.hash().unwrap() };
-    output.open(&blob, u64::MAX).unwrap();
+    output.open(&blob, u64::MAX, Trust::Blob).unwrap();
     assert!((0..2).all(|chunk| output.seal(chunk).unwrap()));
     output.release(0..2).unwrap();
     let read =
@@ -172,7 +194,7 @@ async fn a_damaged_listing_costs_only_its_own_piece() {
     let sealed =
         fs::File::options().write(true).open(world.path(&format!("store/{}.part", blob.id)));
     sealed.unwrap().write_all_at(b"rotten bytes", 100).unwrap();
-    assert!(world.output().restore(&blob).unwrap());
+    assert!(world.output().restore(&blob, Trust::Blob).unwrap());
     assert!(fs::read(world.path("job/out/data")).unwrap()[MIB / 8..] == noise(LEN)[MIB / 8..]);
     assert!(!world.output().survey(u64::MAX).unwrap().unwrap().is_whole);
 }

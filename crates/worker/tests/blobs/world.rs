@@ -11,7 +11,7 @@ use sealrun_protocol::{
 };
 use sealrun_storage::on_thread;
 use sealrun_worker::{
-    blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey},
+    blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey, Trust},
     machine::OutputDisk,
 };
 use std::{
@@ -206,7 +206,7 @@ impl World {
             inline.unwrap_or_else(|| {
                 let id = sealrun_protocol::blob::id_of(&key);
                 let blob = Blob { id, key, len, chunks: output.hash().unwrap() };
-                let missing = output.open(&blob, u64::MAX).unwrap().missing;
+                let missing = output.open(&blob, u64::MAX, Trust::Blob).unwrap().missing;
                 assert!(missing.into_iter().all(|chunk| output.seal(chunk).unwrap()));
                 Payload::Blob(blob)
             })

@@ -9,7 +9,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{End, Output};
 use sealrun_worker::{
-    blobs::{BlobEvent, Opened, Purpose, Survey},
+    blobs::{BlobEvent, Opened, Purpose, Survey, Trust},
     machine::{DiskOp, Effect, OutputDisk},
 };
 use std::{io, ops::Range, time::Duration};
@@ -216,7 +216,7 @@ impl OutputDisk for Folder {
         Ok(vec![Hash([3; 32])])
     }
 
-    fn open(&self, _: &Blob, _: u64) -> io::Result<Opened> {
+    fn open(&self, _: &Blob, _: u64, _: Trust) -> io::Result<Opened> {
         Ok(Opened { missing: vec![0], listing_chunks: 1, ..Opened::default() })
     }
 
@@ -228,7 +228,7 @@ impl OutputDisk for Folder {
         unreachable!("it is small")
     }
 
-    fn restore(&self, _: &Blob) -> io::Result<bool> {
+    fn restore(&self, _: &Blob, _: Trust) -> io::Result<bool> {
         Ok(true)
     }
 

@@ -12,7 +12,7 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{answer::ReadPieces, pack, pieces::Piece};
 use sealrun_worker::{
-    blobs::{Call, JobOutput, Shelf, opened_blobs},
+    blobs::{Call, JobOutput, Shelf, Trust, opened_blobs},
     machine::{DiskOp, OutputDisk, Tried},
 };
 use std::{
@@ -123,7 +123,10 @@ impl World {
         let mut strays = opened_blobs(&shelf).unwrap_or_default();
         strays.retain(|(job, blob)| {
             !live.contains(&blob.id)
-                && files.output(*job, &shelf).restore(blob).is_ok_and(|is_spent| is_spent)
+                && files
+                    .output(*job, &shelf)
+                    .restore(blob, Trust::Blob)
+                    .is_ok_and(|is_spent| is_spent)
         });
         strays.into_iter().for_each(|(_, blob)| self.call_store(copy, Call::Forget(blob.id)));
     }

@@ -1,7 +1,7 @@
 //! What packing asks of the disk. The shell does it on threads, and the simulator fakes it.
 
 use super::{Sealed, Stored};
-use crate::blobs::{Opened, Survey};
+use crate::blobs::{Opened, Survey, Trust};
 use sealrun_protocol::{Hash, job::Blob};
 use std::{fmt::Display, io, ops::Range};
 
@@ -19,7 +19,7 @@ pub trait OutputDisk {
     fn hash(&self) -> Result<Vec<Hash>, Self::Error>;
 
     /// Finds which chunks of a blob the disk lacks. `limit` is that of the survey that it came from.
-    fn open(&self, blob: &Blob, limit: u64) -> Result<Opened, Self::Error>;
+    fn open(&self, blob: &Blob, limit: u64, trust: Trust) -> Result<Opened, Self::Error>;
 
     /// Seals and syncs a chunk of the open blob. Returns false, and stores nothing, if the output
     /// no longer has the bytes that the blob's hash names.
@@ -29,8 +29,9 @@ pub trait OutputDisk {
     fn release(&self, chunks: Range<u32>) -> Result<(), Self::Error>;
 
     /// Undoes [`Self::release`] from what the disk has of this blob, and syncs. Returns false if
-    /// the blob may have bytes that it cannot give now.
-    fn restore(&self, blob: &Blob) -> Result<bool, Self::Error>;
+    /// the blob may have bytes that it cannot give now. A trusted folder that has other data gets
+    /// back only what it released.
+    fn restore(&self, blob: &Blob, trust: Trust) -> Result<bool, Self::Error>;
 
     /// Deletes the files that this blob holds whole, if this disk has released any of it. Otherwise
     /// it may have been made from another copy of the folder.
@@ -45,10 +46,10 @@ pub trait OutputDisk {
 pub enum DiskOp {
     Survey { limit: u64 },
     Hash,
-    Open { blob: Blob, limit: u64 },
+    Open { blob: Blob, limit: u64, trust: Trust },
     Seal(u32),
     Release(Sealed),
-    Restore(Blob),
+    Restore(Blob, Trust),
     Prune(Stored),
     SetAside,
 }
@@ -79,14 +80,14 @@ impl DiskOp {
         let result = match &self {
             &Self::Survey { limit } => disk.survey(limit).map(Done::Surveyed),
             Self::Hash => disk.hash().map(Done::Hashed),
-            Self::Open { blob, limit } => disk.open(blob, *limit).map(Done::Opened),
+            Self::Open { blob, limit, trust } => disk.open(blob, *limit, *trust).map(Done::Opened),
             &Self::Seal(chunk) => disk
                 .seal(chunk)
                 .map(|same| if same { Done::Sealed(chunk) } else { Done::Changed(chunk) }),
             Self::Release(Sealed(chunks)) => {
                 disk.release(chunks.clone()).map(|()| Done::Released(chunks.end))
             }
-            Self::Restore(blob) => disk.restore(blob).map(Done::Restored),
+            Self::Restore(blob, trust) => disk.restore(blob, *trust).map(Done::Restored),
             Self::Prune(Stored(blob)) => disk.prune(blob).map(|()| Done::Pruned),
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };

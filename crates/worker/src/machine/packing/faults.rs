@@ -158,7 +158,7 @@ impl<D: Disk> Worker<D> {
     /// cancel ends the tries, and each later start makes another.
     pub(super) fn restored(&mut self, job: JobId, is_spent: bool) -> Result {
         if !is_spent && !self.packer(job).given_up {
-            let again = DiskOp::Restore(self.blob(job));
+            let again = DiskOp::Restore(self.blob(job), self.trust(job));
             return self.wait_out(job, again, &io::Error::other(UNREADABLE));
         }
         let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
