@@ -18,8 +18,14 @@ pub struct Now {
 
 impl Now {
     pub fn system() -> Self {
-        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Self { tick: origin().elapsed(), wall_ms: wall.as_millis() as u64 }
+        loop {
+            let tick = origin().elapsed();
+            let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            // A stop between the two readings would pass for a step of the wall clock.
+            if origin().elapsed().saturating_sub(tick) < Duration::from_secs(1) {
+                return Self { tick, wall_ms: wall.as_millis() as u64 };
+            }
+        }
     }
 
     /// The instant at which [`Now::system`] reaches `tick`.

@@ -176,7 +176,8 @@ impl World {
             _ => gain.min(clock.set_back),
         };
         if overshoot <= 0 && (forgiven == gain || !rules.has(Flaw::AwaitUnseenCorrections)) {
-            (clock.lead, clock.set_back) = (clock.lead - forgiven, 0.max(clock.set_back - forgiven));
+            (clock.lead, clock.set_back) =
+                (clock.lead - forgiven, 0.max(clock.set_back - forgiven));
             self.count(self.lower + gain - forgiven);
         }
     }
@@ -205,7 +206,8 @@ impl World {
         match step {
             Step::Run if !self.is_off => {
                 self.now += 1;
-                (self.lower, self.heard, self.read) = (self.lower + 1, self.heard + 1, self.read + 1);
+                (self.lower, self.heard, self.read) =
+                    (self.lower + 1, self.heard + 1, self.read + 1);
             }
             Step::Run | Step::Suspend => self.now += 1,
             Step::Pause => {
@@ -239,7 +241,8 @@ impl World {
             Step::Deliver if self.deadline <= self.lower => self.request = Request::Refused,
             Step::Deliver if self.deadline <= self.upper(rules) => {}
             Step::Deliver => {
-                (self.request, self.came_late) = (Request::Uncommitted, self.true_deadline <= self.now)
+                (self.request, self.came_late) =
+                    (Request::Uncommitted, self.true_deadline <= self.now)
             }
         }
         if !self.is_off {

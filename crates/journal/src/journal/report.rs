@@ -21,6 +21,20 @@ impl<D: Disk> Journal<D> {
         })
     }
 
+    /// Has the mirrors show their clocks again. Returns what [`Self::has_clocks_after`] takes.
+    pub fn ask_for_clocks(&mut self) -> u64 {
+        self.mirrors.peers.probe_all();
+        self.wake();
+        self.mirrors.peers.last_call()
+    }
+
+    /// Whether most members have answered a later call. Replies that lay in a socket do not count.
+    pub fn has_clocks_after(&self, call: u64) -> bool {
+        let is_fresh =
+            |it: &Member| self.mirrors.peers.get(it.address).is_some_and(|it| it.answered > call);
+        self.log.manifest().is_some_and(|it| has_majority(&it.members, is_fresh))
+    }
+
     pub fn status(&self) -> Status {
         let manifest = self.log.manifest().cloned().unwrap_or_default();
         let active =

@@ -26,6 +26,15 @@ pub struct Skip {
     pub len_ms: u64,
 }
 
+/// How far each side's clock has been seen to go back, and has yet to come forward again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct StepsBack {
+    #[n(0)]
+    own_ms: u64,
+    #[n(1)]
+    mirrors_ms: u64,
+}
+
 #[derive(Default)]
 pub struct Clock {
     current: Reading,

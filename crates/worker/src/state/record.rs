@@ -106,7 +106,7 @@ pub enum Record {
     /// By how many milliseconds worker time is ahead of each mirror's clock.
     #[n(36)]
     Leads(#[n(0)] BTreeMap<Address, i64>),
-    /// The last span that a wrong clock made worker time pass over.
+    /// Only releases up to 0.5.0 made new ones.
     #[n(58)]
     Skip(#[n(0)] super::clock::Skip),
     /// Every task that has ever had `require_key`, and when each that has none now last lost it.
@@ -155,6 +155,8 @@ pub struct Reading {
     /// Entries up to this one were committed by then.
     #[n(3)]
     pub committed: u64,
+    #[n(4)]
+    pub steps_back: Option<super::clock::StepsBack>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
