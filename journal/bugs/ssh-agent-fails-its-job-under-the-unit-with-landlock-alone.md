@@ -1,6 +1,6 @@
 # With the shipped unit's `/proc` and Landlock alone, as on Ubuntu 24.04, every job that uses `ssh-agent` fails
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/runner/ssh-agent-fails-its-job-under-the-unit-with-landlock-alone.py` shows it.
+Found by a model that tested the real programs. `testing/regressions/runner/ssh-agent-fails-its-job-under-the-unit-with-landlock-alone.py` shows it.
 
 **What a user does.** The worker runs as an ordinary account that may make no namespaces, under the `/proc` of
 `ProtectProc=ptraceable`. The script mounts that by hand, without systemd. A task starts `ssh-agent`, does its work and exits with 0.
@@ -19,5 +19,8 @@ built-in agents nor a true name in `daemons`.
 **Elsewhere.** By the code, any undumpable program is hidden too, such as one whose file is only executable. `children_of` misses its
 children, so they get no SIGTERM. `has_started` stays false for it. `marked` cannot find it after its shim's death, so it outlives the outcome.
 
-**Lead.** Drop `ProtectProc` from the unit where there are no user namespaces, or give shims a descriptor of a full `/proc`.
-At least have the worker warn at its start.
+**Fix.** The unit also binds the machine's own `/proc` at a path that it names in `SEALRUN_WHOLE_PROC`. The worker and its shims read
+about processes there, and the sandbox keeps tasks out of it. Dropping `ProtectProc` would have shown every task the other jobs' arguments.
+
+**Tests.** The script now makes both of the unit's mounts, and checks that a task sees no other job's arguments through either.
+`testing/systemd/run.py` does the same under systemd.

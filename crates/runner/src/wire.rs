@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::JobId;
 
+use crate::os::Cgroups;
 use crate::{Finished, Launch, Siblings, SupervisorId};
 
 /// More than a socket's default buffer carries, so no message is cut short.
@@ -37,6 +38,8 @@ pub struct Setup {
     /// The soft limit on a file's size that it was started with.
     #[n(7)]
     pub file_bytes: Option<u64>,
+    #[n(8)]
+    pub cgroups: Option<Cgroups>,
 }
 
 /// Sent on the queue that all shims share.

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, PidfdFlags, Resource, Rlimit, Signal};
 use sealrun_protocol::Address;
 
-use super::{descendants::parse_pid, wait_readable};
+use super::{descendants::parse_pid, procfs, wait_readable};
 use crate::{ShimId, SupervisorId};
 
 const SLOT_BITS: u64 = 0xffff;
@@ -68,7 +68,7 @@ impl Mark {
     /// not does not count, or any account could copy a mark and be waited for.
     fn listed(pid: Pid) -> Option<Self> {
         process::test_kill_process(pid).ok()?;
-        let table = fs::read_to_string(format!("/proc/{pid}/limits")).ok()?;
+        let table = fs::read_to_string(procfs::folder_of(pid).join("limits")).ok()?;
         let row = table.lines().find_map(|line| line.strip_prefix("Max file locks"))?;
         let mut numbers = row.split_whitespace().map(|it| it.parse().ok());
         Some(Self { soft: numbers.next()??, hard: numbers.next()?? })
@@ -90,7 +90,7 @@ impl Mark {
 /// This account's shims and tasks, and some that have just ended.
 pub fn marked() -> io::Result<Vec<(Pid, Mark)>> {
     let mut all = Vec::new();
-    for entry in fs::read_dir("/proc")? {
+    for entry in fs::read_dir(procfs::processes())? {
         let pid = entry?.file_name().to_str().and_then(parse_pid);
         all.extend(pid.and_then(|pid| Some((pid, Mark::of(pid)?))));
     }

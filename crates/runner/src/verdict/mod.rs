@@ -41,6 +41,7 @@ pub struct Verdict {
     /// Something outside the job may have told its processes to end.
     is_shut_down: bool,
     is_replaced: bool,
+    memory_kills: u64,
     /// The first file that went back to an earlier version.
     rewound: Option<PathBuf>,
 }
@@ -162,6 +163,11 @@ impl Verdict {
         ));
     }
 
+    /// The kernel has killed this many of the job's own processes, whoever saw them end.
+    pub fn handle_memory_kills(&mut self, count: u64) {
+        self.memory_kills += count;
+    }
+
     /// The job was given up before its output could be stored.
     pub fn handle_given_up(&mut self, cause: End) {
         self.end = self.end.take().filter(|end| !end.may_have_run()).or(Some(cause));
@@ -179,6 +185,13 @@ impl Verdict {
             }
         }
         self.remarks.unvouched &= end.may_have_run();
+        if let (count @ 1.., true) = (self.memory_kills, end.may_have_run()) {
+            self.remarks.incomplete |= end == End::Exited(0);
+            self.remarks.note(format!(
+                "the kernel killed {count} of its processes for lack of memory, so its result may \
+                 not be whole"
+            ));
+        }
         if end == End::Exited(0) && !self.failed_helpers.is_empty() {
             let (ends, advice) =
                 (list(self.failed_helpers.values()), advice(self.failed_helpers.keys()));

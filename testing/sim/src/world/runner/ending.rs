@@ -40,6 +40,7 @@ pub enum Ending {
     DaemonStillWritesAnOutput,
     DaemonLeavesAChild,
     DaemonLeavesAWriter,
+    ProducerIsKilledForMemory,
     Timeout,
     Shutdown,
     FolderIsDeleted,
@@ -73,7 +74,7 @@ impl Ending {
         match luck {
             2 => &[CommandFails],
             3 => &[WriterFails, DetachedWriterIsTerminated],
-            4 => &[WriterIsKilled, DetachedWriterIsTerminatedAtTheExit],
+            4 => &[WriterIsKilled, DetachedWriterIsTerminatedAtTheExit, ProducerIsKilledForMemory],
             5 => &[DaemonIsLeft, DaemonIsKilled, DaemonLeavesAChild],
             6 => &[TaskStopsItsHelper, HelperIsStoppedWithItsParent, FileIsCopiedTwice],
             7 => &[WriterIsTerminatedLate, CompressorIsTerminated, DaemonLeavesAWriter],
@@ -118,6 +119,7 @@ impl Ending {
     fn exit(self, verdict: &mut Verdict, now: Duration) {
         verdict.handle_exit(Ok(Status::Code(if self == Self::CommandFails { 3 } else { 0 })), now);
         match self {
+            Self::ProducerIsKilledForMemory => verdict.handle_memory_kills(1),
             Self::Timeout => verdict.handle_stop(Some(End::TimedOut)),
             Self::Shutdown => verdict.handle_shutdown(),
             Self::FolderIsDeleted => verdict.handle_replaced(),
@@ -135,6 +137,8 @@ impl Ending {
             Self::Timeout | Self::Shutdown | Self::FolderIsDeleted | Self::FileIsRestored => {
                 return (None, Cut);
             }
+            // Its shell has reaped it, so the shim sees no end.
+            Self::ProducerIsKilledForMemory => return (None, Cut),
             Self::WriterFinishesLate => ("gzip", EXIT_MS, late, Code(0), Whole),
             Self::WriterFails => ("gzip", EXIT_MS, soon, Code(1), Failed),
             Self::WriterIsKilled => ("gzip", EXIT_MS, EXIT_MS, KILLED, Failed),
