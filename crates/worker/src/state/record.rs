@@ -5,7 +5,7 @@ use minicbor::{Decode, Decoder, Encode, data::Type, decode};
 use sealrun_protocol::{
     Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
     coordinator::Family,
-    job::{Action, KeyScope, Outcome, Request, Statement, Summary, Verdict},
+    job::{Action, KeyScope, Outcome, Request, Span, Statement, Summary, Verdict},
     job_key,
     signed::Signed,
     source::Permit,
@@ -314,6 +314,9 @@ pub struct Stored {
     /// The entry of an earlier release that has the outcome, until compaction gets there.
     #[n(4)]
     pub unmoved: Option<u64>,
+    /// The outcome's, which must outlast its deletion. Releases before 0.6.0 kept none.
+    #[n(5)]
+    pub ran: Option<Span>,
     /// Its own, or the one that it is being carried from.
     #[cbor(skip)]
     pub entry: u64,
@@ -451,6 +454,7 @@ impl Stored {
             summary,
             index: None,
             unmoved: None,
+            ran: ended.ran,
             entry: 0,
             kept_bytes: 0,
         }))

@@ -64,7 +64,14 @@ impl<D: Disk> Worker<D> {
                 it.note,
                 it.ran,
             ),
-            Verdict::Expired(summary) => (summary, None, String::new(), None),
+            Verdict::Expired(summary) => {
+                let stored = match self.last_record(job, known.last_seq)? {
+                    Record::Stored(stored) => Some(stored),
+                    Record::Ended(_, signed, _) => Stored::of(&signed)?,
+                    _ => None,
+                };
+                (summary, None, String::new(), stored.and_then(|it| it.ran))
+            }
             Verdict::Unknown(note) => {
                 let summary = may_have_run().summary(signed.digest());
                 (Summary { unknown: Some(true), ..summary }, None, note, None)
