@@ -19,6 +19,11 @@ def case_the_mirrors_still_refuse_him():
         need(not reads(rig, "bob", job, "A"), "set-up: he still reads")
         cy("fleet", "invite", "dan")
         need(not reads(rig, "bob", job, "A"), "he downloads a result again")
+        cy("fleet", "invite", "eve")
+        rig.kill("relay0"), rig.start_relay(0)
+        need(not reads(rig, "bob", job, "A"), "he downloads it after a second edit and a restart")
+        rig.cli("fleet", "group", "students", "--add", "bob")
+        need(reads(rig, "bob", job, "A"), "he is still refused once this release has let him in again")
 
 
 main(globals())

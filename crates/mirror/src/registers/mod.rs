@@ -9,6 +9,7 @@
 
 mod old_claims;
 mod peers;
+mod reach;
 mod standing;
 mod values;
 

@@ -3,6 +3,7 @@
 //! A value is a log of one entry, so it is synced, charged and scrubbed as a journal is. It lies
 //! under its key's address, and bulletins that were written at the same time lie in further slots.
 
+use super::reach;
 use crate::{
     Error,
     store::{Placement, Record, Store, Worker},
@@ -60,10 +61,11 @@ pub fn has_lapsed<D: Disk>(
     time_ms: u64,
 ) -> Result<bool, Error> {
     let Some(ends) = &rules.ends else { return Ok(false) };
-    let held = bulletins(store, ends.fleet)?;
-    let newest = held.iter().max_by_key(|(_, bulletin)| bulletin.version()).map(|it| &it.1);
+    let (held, kept) = (bulletins(store, ends.fleet)?, reach::kept(store, ends.fleet)?);
+    let held = Vec::from_iter(held.iter().map(|it| &it.1));
+    let newest = held.iter().max_by_key(|it| it.version());
     let is_excluded = rules.readers.is_fleets_own(reader)
-        && newest.is_some_and(|it| {
+        && reach::last(&held, kept.as_ref()).is_some_and(|it| {
             it.excludes(ends.version, rules.readers.aliases(reader), worker, time_ms)
         });
     let is_renewed = |tags| newest.is_some_and(|it| it.renews(ends.version, tags, time_ms));
@@ -132,8 +134,8 @@ pub fn merge<D: Disk>(
     }
     Ok(match (value, held) {
         (Value::Bulletin(bulletin), None | Some(Value::Bulletin(_))) => {
-            let held = bulletins(store, key)?;
-            post(&bulletin, &held, &Vec::from_iter(slots(store, key)))
+            let (held, kept) = (bulletins(store, key)?, reach::kept(store, key)?);
+            post((key, &bulletin), &held, kept.as_ref(), &Vec::from_iter(slots(store, key)))
         }
         (Value::Succession(time_ms, succession), None) if succession.is_genuine() => {
             let time_ms = if from == Source::Refill { time_ms } else { wall_ms };
@@ -149,20 +151,31 @@ pub fn merge<D: Disk>(
 }
 
 /// A mirror cannot read what a bulletin has left, so it keeps each until one comes whose writer had read it.
-fn post(new: &Bulletin, held: &[(Address, Bulletin)], slots: &[Address]) -> Writes {
+fn post(
+    (fleet, new): (Address, &Bulletin),
+    held: &[(Address, Bulletin)],
+    last_reach: Option<&Bulletin>,
+    slots: &[Address],
+) -> Writes {
     let (bytes, copies) = (codec::encode(new), held.iter().map(|(_, bulletin)| bulletin));
-    let is_old = copies.clone().any(|it| it == new || it.replaces(new));
-    if is_old || bytes.len() > MAX_BULLETIN_BYTES || !new.is_signed_by_admin(copies) {
+    let is_known = copies.clone().chain(last_reach).any(|it| it == new);
+    if is_known || bytes.len() > MAX_BULLETIN_BYTES || !new.is_signed_by_admin(copies.clone()) {
         return Writes::new();
+    }
+    let mut saved = reach::save(fleet, &Vec::from_iter(copies.clone().chain([new])), last_reach);
+    if copies.clone().any(|it| it.replaces(new)) {
+        return saved;
     }
     let (replaced, kept): (Vec<_>, Vec<_>) = held.iter().partition(|(_, it)| new.replaces(it));
     let free = slots.iter().find(|&slot| kept.iter().all(|(other, _)| other != slot));
     let worth = |it: &Bulletin| (it.version(), it.digest());
     let least = || kept.iter().min_by_key(|it| worth(&it.1)).filter(|it| worth(&it.1) < worth(new));
-    let Some(&slot) = free.or_else(|| Some(&least()?.0)) else { return Writes::new() };
+    let Some(&slot) = free.or_else(|| Some(&least()?.0)) else { return saved };
+    // If a crash left it only there, it would count as known and never get its slot.
+    saved.retain(|(_, it)| *it != bytes);
     // Last, since a crash keeps only the first of the writes.
     let vacated = replaced.iter().filter(|it| it.0 != slot).map(|it| (it.0, VACANT.into()));
-    [(slot, bytes)].into_iter().chain(vacated).collect()
+    saved.into_iter().chain([(slot, bytes)]).chain(vacated).collect()
 }
 
 /// The holder of a key can make its address a journal, but nobody has the keys of the others.

@@ -51,6 +51,7 @@ pub(super) struct Contents {
     #[n(7)]
     pub summary: Option<Summary>,
     /// By the start of the first address of each person who has no endless grant on all workers.
+    /// With none, the mirrors go by the last one.
     #[n(8)]
     reach: Option<BTreeMap<u64, Vec<Reach>>>,
 }
@@ -129,7 +130,7 @@ impl Bulletin {
             wrapped_keys: wrapped_keys.collect(),
             ciphertext: Vec::new(),
             ends: Some(Access::of(roster).ends(roster)),
-            reach: Some(reach(roster)).filter(|it| !it.is_empty()),
+            reach: Some(reach(roster)),
             summary: Some(Summary {
                 rank: state.rank,
                 host: history.state().host,
@@ -186,6 +187,11 @@ impl Bulletin {
         let ends = self.claims().filter(|it| it.version > version).and_then(|it| it.ends);
         let lasts = |end: &Option<u64>| end.is_none_or(|end_ms| time_ms < end_ms);
         ends.is_some_and(|ends| tags.iter().all(|tag| ends.get(tag).is_some_and(lasts)))
+    }
+
+    /// Whether it lists each person's workers, without which it [excludes](Self::excludes) nobody.
+    pub fn has_reach(&self) -> bool {
+        self.claims().is_some_and(|it| it.reach.is_some())
     }
 
     /// Whether it is later than that version, and leaves the reader no grant on that worker at that time.
