@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-import datetime
 import json
 import os
 import random
@@ -240,7 +239,7 @@ class Rig:
         """For whoever reads the logs of a failure."""
         with contextlib.suppress(OSError), open(self.logs / "commands.err", "a", errors="replace") as log:
             print(
-                f"{datetime.datetime.now(datetime.UTC):%T.%f}",
+                f"{time.strftime('%T', time.gmtime())}.{time.time() % 1 * 1000:03.0f}",
                 *(str(it)[-300:] for it in words[:30]),
                 file=log,
             )
