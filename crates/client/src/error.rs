@@ -205,7 +205,7 @@ impl Error {
             Self::Denied(..) | Self::Replaced | Self::ReplacedDuring(_) => "denied",
             Self::Fleet(error) => error.code(),
             Self::Plan(error) => error.code(),
-            Self::Withheld(_, Objection::Elsewhere { .. }) => "other_worker",
+            Self::Withheld(_, Objection::Elsewhere { .. } | Objection::Taken(_)) => "other_worker",
             Self::Withheld(_, Objection::Cancelled(_)) => "withdrawn",
             Self::Spec { source, .. } => source.code(),
             Self::PartlySent { .. } => "partly_sent",
@@ -249,8 +249,12 @@ impl Error {
     pub fn is_for_other_worker(&self) -> bool {
         matches!(
             self,
-            Self::Plan(PlanError::Elsewhere { .. } | PlanError::TwoWorkers(_))
-                | Self::Withheld(_, Objection::Elsewhere { .. })
+            Self::Plan(
+                PlanError::Elsewhere { .. }
+                    | PlanError::TwoWorkers(_)
+                    | PlanError::Taken { .. }
+                    | PlanError::Unanswered(_)
+            ) | Self::Withheld(_, Objection::Elsewhere { .. } | Objection::Taken(_))
         )
     }
 
@@ -275,6 +279,7 @@ impl Error {
                 | PlanError::Readers { job, .. },
             )
             | Self::Withheld(_, Objection::Elsewhere { job, .. } | Objection::Cancelled(job))
+            | Self::Withheld(job, Objection::Taken(_))
             | Self::NotOver(job)
             | Self::Unsent(job)
             | Self::PendingJob(job)

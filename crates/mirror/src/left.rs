@@ -13,6 +13,7 @@ use sealrun_protocol::{
     Address, BlobId, Hash, codec,
     left::{Item, Limit, MAX_BLOBS, MAX_ITEMS, MAX_NAMED, Mark, is_tray, tray},
     limits::{MAX_ENTRY_PAYLOAD_BYTES, MAX_LIFETIME_MS},
+    mailbox::ByteTag,
     mirror::Entry,
 };
 use sealrun_storage::Disk;
@@ -50,6 +51,7 @@ struct Kept {
     /// It is a copy that this mirror would have refused its user, so it reserves no room.
     is_excess: bool,
     blobs: Vec<(BlobId, u32)>,
+    keys: Option<Vec<ByteTag>>,
 }
 
 /// An entry of a worker's log of items.
@@ -118,6 +120,13 @@ impl Left {
             .map(|kept| kept.id)
             .take(MAX_NAMED)
             .collect()
+    }
+
+    /// The tags of the reagents' keys that are left for the worker, unless an item does not name its own.
+    pub fn keys(&self, worker: Address) -> Option<BTreeSet<&ByteTag>> {
+        let requests = self.of(worker).filter(|kept| !kept.is_cancel);
+        let all: Option<Vec<_>> = requests.map(|kept| kept.keys.as_ref()).collect();
+        Some(all?.into_iter().flatten().collect())
     }
 
     pub fn all_ids(&self, worker: Address) -> BTreeSet<Hash> {
@@ -316,7 +325,8 @@ impl Left {
         let is_lasting = item.cover.cancels && blobs.is_empty();
         let expires_ms = if is_lasting { u64::MAX } else { expires_ms };
         let is_cancel = item.cover.cancels;
-        let kept = Kept { id: item.id(), user, bytes, expires_ms, is_cancel, is_excess, blobs };
+        let (id, keys) = (item.id(), item.cover.keys.clone());
+        let kept = Kept { id, user, bytes, expires_ms, is_cancel, is_excess, blobs, keys };
         self.items.entry(worker).or_default().insert(seq, kept);
     }
 

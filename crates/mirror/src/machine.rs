@@ -8,6 +8,7 @@ mod dispatch;
 mod doubt;
 mod fills;
 mod handovers;
+mod key_list;
 mod left;
 mod locate;
 mod maintenance;

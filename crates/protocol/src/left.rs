@@ -16,7 +16,7 @@ use crate::{
     compat::{self, List, Unread, Verbatim},
     handover::SetId,
     keys::KeyError,
-    mailbox::MailboxKey,
+    mailbox::{ByteTag, MailboxKey},
     policy::Version,
     signed::Signed,
 };
@@ -66,6 +66,9 @@ pub struct Cover {
     /// Likewise.
     #[n(5)]
     pub grant: Option<GrantId>,
+    /// What its reagents' keys are [listed](crate::key_list) under. `None` if it may hold any.
+    #[n(6)]
+    pub keys: Option<Vec<ByteTag>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -276,6 +279,7 @@ mod tests {
             cancels: true,
             epoch: None,
             grant: None,
+            keys: None,
         };
         let wishes = vec![Wish::CancelId(JobId([1; 32]))];
         let item = Item::new(&ada, worker.public(), cover, wishes.clone(), &mut rng).unwrap();

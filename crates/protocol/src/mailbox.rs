@@ -105,7 +105,7 @@ pub enum Message {
     #[n(3)]
     Locate(#[n(0)] Address, #[n(1)] u64, #[n(2)] Option<Address>),
     /// Repeats the question, and adds the mirror that answers and the members as it last knew them.
-    /// The last field names the items that it keeps of that user, up to [`crate::left::MAX_NAMED`].
+    /// Then come the items that it keeps of that user, up to [`crate::left::MAX_NAMED`], and its clock.
     #[n(4)]
     Located(
         #[n(0)] Address,
@@ -113,7 +113,13 @@ pub enum Message {
         #[n(2)] Address,
         #[n(3)] Vec<Address>,
         #[n(4)] Option<Vec<Hash>>,
+        #[n(5)] Option<u64>,
     ),
+    /// Asks which of these tags are in the worker's [list of keys](crate::key_list).
+    #[n(5)]
+    AskKeys(#[n(0)] Search),
+    #[n(6)]
+    Keys(#[n(0)] Box<crate::key_list::SignedWord>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

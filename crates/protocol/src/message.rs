@@ -95,6 +95,9 @@ pub enum ClientMessage {
     /// [`WorkerMessage::Loan`] once that job has ended.
     #[n(27)]
     Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
+    /// Asks which of these reagents' keys are taken here. The number comes back.
+    #[n(58)]
+    Keys(#[n(0)] u64, #[n(1)] Vec<String>),
     /// Asks what jobs these rows have had. The number comes back.
     #[n(56)]
     Rows(#[n(0)] u64, #[n(1)] Vec<row::Names>),
@@ -237,6 +240,9 @@ pub enum WorkerMessage {
     /// Answers [`ClientMessage::Request`] for one that never became a job, with the job that it repeats, if any.
     #[n(31)]
     Settled(#[n(0)] JobId, #[n(1)] Option<JobId>),
+    /// The places of the keys whose jobs have started, may have, or still may.
+    #[n(58)]
+    Keys(#[n(0)] u64, #[n(1)] Vec<u32>),
     /// One for each row that was asked about. `None` for too many, or for a user with no grant.
     #[n(56)]
     Rows(#[n(0)] u64, #[n(1)] Option<Vec<Option<row::Past>>>),
@@ -264,6 +270,12 @@ pub struct Card {
     /// In which the worker claims its reagents' keys.
     #[n(6)]
     pub fleet: Option<Address>,
+    /// Whether a request may have a row. Releases up to 0.5.0 would refuse it.
+    #[n(10)]
+    pub knows_rows: Option<bool>,
+    /// For asking its mirrors about reagents' keys, if the user may run any.
+    #[n(12)]
+    pub list_key: Option<crate::key_list::ListKey>,
 }
 
 /// Why a worker says "not now".

@@ -8,6 +8,7 @@ mod fleet;
 mod head_start;
 mod history;
 mod input_folders;
+mod inquiry;
 mod jobs;
 mod keys;
 mod left;

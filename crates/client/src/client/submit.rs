@@ -292,7 +292,8 @@ impl Client {
                 Ok((name.to_string(), worker))
             });
         }
-        join_all(prepared).await.into_iter().collect()
+        let workers = join_all(prepared).await.into_iter().collect::<Result<_>>()?;
+        self.ask_other_workers(specs, &workers).await.map(|()| workers)
     }
 
     /// A cancelled request's refusal must not answer for a key that another machine has spent since.

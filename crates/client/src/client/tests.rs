@@ -43,6 +43,8 @@ impl Offline {
             wants_keys,
             waiting: None,
             fleet: None,
+            knows_rows: None,
+            list_key: None,
         };
         let (address, this) = (keys.address(), Self { dir, _unused_port: socket });
         let name = Record::Name("lab".into(), Some(address));

@@ -38,6 +38,7 @@ pub struct Pinned {
     /// This machine's clock when the card came.
     pub seen_ms: u64,
     pub(super) boot: Option<super::Boot>,
+    pub(super) reading: Option<super::clock::Reading>,
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::CardHolder`]. Earlier releases did not save it.
     pub(super) card_holder: Option<Address>,
@@ -51,10 +52,19 @@ impl Book {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Worker(keys) => {
-                let (card, seen_ms, boot, tasks, card_holder, is_removed, listed) =
+                let (card, seen_ms, boot, reading, tasks, card_holder, is_removed, listed) =
                     Default::default();
-                let pinned =
-                    Pinned { keys, card, seen_ms, boot, tasks, card_holder, is_removed, listed };
+                let pinned = Pinned {
+                    keys,
+                    card,
+                    seen_ms,
+                    boot,
+                    reading,
+                    tasks,
+                    card_holder,
+                    is_removed,
+                    listed,
+                };
                 self.workers.entry(pinned.keys.address()).or_insert(pinned);
             }
             Record::Name(name, Some(address)) => {
@@ -72,6 +82,7 @@ impl Book {
             Record::Card(address, card, seen_ms, boot) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
                     (pinned.card, pinned.seen_ms, pinned.boot) = (Some(card), seen_ms, boot);
+                    pinned.reading = None;
                     pinned.listed.clear();
                 }
             }
@@ -334,6 +345,10 @@ impl Book {
     /// For an entry with no key, request or alias. Returns its worker.
     pub(super) fn remove(&mut self, job: JobId) -> Option<Address> {
         Some(self.jobs.remove(&job)?.worker)
+    }
+
+    pub(super) fn worker_mut(&mut self, address: Address) -> Option<&mut Pinned> {
+        self.workers.get_mut(&address)
     }
 
     pub(super) fn job_mut(&mut self, job: JobId) -> Option<&mut Entry> {

@@ -29,7 +29,7 @@ pub enum CardChoice {
     Saved,
     /// It cannot be reached, and no request may be made.
     Neither,
-    /// It is being asked. Choose again after its answer, any news of the link, or this tick.
+    /// It or its mirrors are being asked. Choose again after its answer, any news of the link, or this tick.
     Wait(Duration),
 }
 
@@ -81,7 +81,8 @@ impl Core {
             let open = Some((self.query(worker, ClientMessage::Tasks), now.tick));
             self.peers.entry(worker).and_modify(|peer| peer.refresh.open = open);
         }
-        choice
+        let clocks = (choice == CardChoice::Saved).then(|| self.await_clocks(worker, now));
+        clocks.flatten().map_or(choice, CardChoice::Wait)
     }
 
     /// The task's parameters of this type, such as `file`.
@@ -131,6 +132,12 @@ impl Core {
     pub fn former_keys_at(&self, worker: Address) -> &[Arc<Identity>] {
         let holder = self.book.worker(worker).and_then(|pinned| pinned.card_holder);
         if holder == Some(self.identity.address()) { &[] } else { &self.former_keys }
+    }
+
+    /// The key by which the worker last knew this user.
+    pub(super) fn card_holder(&self, worker: Address) -> &Arc<Identity> {
+        let holder = self.book.worker(worker).and_then(|pinned| pinned.card_holder);
+        self.former_keys.iter().find(|key| Some(key.address()) == holder).unwrap_or(&self.identity)
     }
 
     /// A card alone will not do, since one comes with any reply and says nothing of the tasks.

@@ -1,13 +1,21 @@
-//! A saved card is dated by this machine's clock, which may have been put right since.
+//! A saved card is dated by this machine's clock, which may have been set since.
 //!
 //! A step forward would pass for time gone by, and so stretch the deadline of a request that is made
-//! while its worker is off. The time since boot shows such a step. But a virtual machine that was
-//! paused shows one too, so it counts only as far as the clock was behind the worker's, or as
-//! clocks may differ.
+//! while its worker is off. The time since boot shows such a step, and it is taken off. But a virtual
+//! machine that was paused shows one too, so what most of the worker's mirrors have seen pass stays.
+//! Across a reboot only they can show a step. They can never make a card older than this clock does.
 
-use super::book::{Book, Pinned};
+use super::{
+    Core,
+    book::{Book, Pinned},
+};
 use minicbor::{Decode, Encode};
-use sealrun_protocol::{Hash, limits::MAX_SKEW_MS};
+use sealrun_protocol::{Address, Hash, Now, limits::MAX_SKEW_MS, quorum};
+use std::time::Duration;
+
+/// How long a request waits for the mirrors' clocks, and for how long their answer or silence serves.
+const PATIENCE: Duration = Duration::from_secs(2);
+const REST: Duration = Duration::from_secs(15);
 
 /// One run of this machine's operating system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -22,6 +30,22 @@ pub struct Boot {
 /// Gives `None` where the system does not say.
 pub type BootClock = fn() -> Option<Boot>;
 
+/// The clocks at one moment since a worker's card came. It is not saved.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    /// Most of its mirrors showed at least this.
+    mirrors_ms: u64,
+    own_ms: u64,
+    boot: Option<Boot>,
+}
+
+/// When a worker's mirrors were last asked for the time, and last told it.
+#[derive(Default)]
+pub(super) struct Hearing {
+    asked_at: Option<Duration>,
+    heard_at: Option<Duration>,
+}
+
 impl Book {
     pub fn set_boot_clock(&mut self, clock: BootClock) {
         self.boot_clock = Some(clock);
@@ -33,13 +57,62 @@ impl Book {
 
     /// When the card came, by this machine's clock as that is set now.
     pub(super) fn seen_ms(&self, pinned: &Pinned) -> u64 {
-        let behind_ms = pinned.clock_offset_ms().unwrap_or(0).max(0) as u64;
-        let step_ms = || {
-            let then = pinned.boot?;
-            let now = self.boot().filter(|now| now.id == then.id)?;
-            // In whole seconds, since two readings differ a little.
-            Some((now.began_ms.checked_sub(then.began_ms)? + 500) / 1000 * 1000)
+        let by_mirrors = pinned.reading.zip(pinned.card.as_ref()).map(|(reading, card)| {
+            let own_ms = reading.own_ms + self.step_since(reading.boot).unwrap_or(0);
+            own_ms.saturating_sub(reading.mirrors_ms.saturating_sub(card.time_ms))
+        });
+        let Some(step_ms) = self.step_since(pinned.boot) else {
+            return pinned.seen_ms.max(by_mirrors.unwrap_or(0).saturating_sub(MAX_SKEW_MS));
         };
-        pinned.seen_ms + step_ms().unwrap_or(0).min(behind_ms + MAX_SKEW_MS)
+        // Whatever the mirrors say, a clock that was behind the worker's has only been put right.
+        let behind_ms = pinned.clock_offset_ms().unwrap_or(0).max(0) as u64;
+        let [least, most] =
+            [step_ms.min(behind_ms + MAX_SKEW_MS), step_ms].map(|ms| pinned.seen_ms + ms);
+        by_mirrors.unwrap_or(most).clamp(least, most)
+    }
+
+    /// How far the clock has stepped ahead since then. `None` unless that was in this boot.
+    fn step_since(&self, then: Option<Boot>) -> Option<u64> {
+        let then = then?;
+        let now = self.boot().filter(|now| now.id == then.id)?;
+        // In whole seconds, since two readings differ a little.
+        Some((now.began_ms.saturating_sub(then.began_ms) + 500) / 1000 * 1000)
+    }
+}
+
+impl Core {
+    /// Asks the mirrors for the time, if that may change the saved card's age. Says until when to wait.
+    pub(super) fn await_clocks(&mut self, worker: Address, now: Now) -> Option<Duration> {
+        let pinned = self.book.worker(worker).filter(|_| self.link_is_up)?;
+        let age_ms = now.wall_ms.saturating_sub(pinned.seen_ms);
+        (self.book.step_since(pinned.boot).unwrap_or(age_ms) > MAX_SKEW_MS).then_some(())?;
+        let is_recent = |at: &Duration| now.tick < *at + REST;
+        let hearing = &mut self.peers.get_mut(&worker)?.hearing;
+        if hearing.heard_at.filter(is_recent).is_some() {
+            return None;
+        }
+        let asked_at = hearing.asked_at.filter(is_recent);
+        let until = *hearing.asked_at.insert(asked_at.unwrap_or(now.tick)) + PATIENCE;
+        if asked_at.is_none() {
+            self.locate_mirrors(worker, now);
+        }
+        (now.tick < until).then_some(until)
+    }
+
+    /// `leads_ms` says how far the clock of each member that has answered is ahead of this machine's.
+    pub(super) fn note_clocks(
+        &mut self,
+        worker: Address,
+        (mut leads_ms, members): (Vec<i64>, usize),
+        now: Now,
+    ) -> Option<()> {
+        leads_ms.sort_unstable();
+        let lead_ms = *leads_ms.iter().rev().nth(quorum::size(members) - 1)?;
+        let (mirrors_ms, boot) = (now.wall_ms.saturating_add_signed(lead_ms), self.book.boot());
+        self.book.worker_mut(worker)?.reading =
+            Some(Reading { mirrors_ms, own_ms: now.wall_ms, boot });
+        self.peers.get_mut(&worker)?.hearing.heard_at = Some(now.tick);
+        self.searches_ended += 1;
+        Some(())
     }
 }

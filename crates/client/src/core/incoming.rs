@@ -62,6 +62,7 @@ impl Core {
                 }
             }
             WorkerMessage::Rotated(..) => {}
+            WorkerMessage::Keys(number, taken) => self.handle_keys((worker, number), taken, now),
             WorkerMessage::Loan(ticket, loan) => _ = self.handle_loan(worker, ticket, *loan),
             WorkerMessage::Missing(job) => self.handle_missing(worker, job),
             WorkerMessage::Progress(job, progress, preview) => {
@@ -256,8 +257,10 @@ impl Core {
     }
 
     fn hint(&mut self, worker: Address, job: JobId, hint: Option<Hint>) -> Option<&Entry> {
+        let is_held = self.inquiries.holds(job);
         let entry = self.entry(worker, job).filter(|entry| entry.is_open())?;
-        (entry.hint, entry.waiting) = (hint, None);
+        entry.hint = hint;
+        entry.waiting = entry.waiting.take().filter(|_| is_held && entry.receipt.is_none());
         self.events.push_back(Event::Changed(job));
         self.book.job(job)
     }
@@ -315,6 +318,7 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
             job == of
         }
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _))
+        | (ClientMessage::Keys(number, _), WorkerMessage::Keys(of, _))
         | (ClientMessage::Rows(number, _), WorkerMessage::Rows(of, _)) => number == of,
         (ClientMessage::Coordinator(call), WorkerMessage::Coordinator(of, _)) => call.number == *of,
         (ClientMessage::History(query), WorkerMessage::History(of, _)) => query == of,

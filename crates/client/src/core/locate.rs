@@ -24,6 +24,8 @@ pub(super) struct Locator {
     awaits_list: bool,
     /// What the members keep that this user has left.
     items: BTreeSet<Hash>,
+    /// How far each member's clock is ahead of this machine's.
+    leads_ms: Vec<i64>,
     /// `None` once the attempt has ended.
     pub give_up_at: Option<Duration>,
     rest_until: Duration,
@@ -77,7 +79,7 @@ impl Core {
     pub(super) fn handle_located(
         &mut self,
         (worker, nonce): (Address, u64),
-        (mirror, items): (Address, Vec<Hash>),
+        (mirror, items, clock_ms): (Address, Vec<Hash>, Option<u64>),
         members: Vec<Address>,
         now: Now,
     ) -> Option<()> {
@@ -86,6 +88,9 @@ impl Core {
         if members.contains(&mirror) {
             locator.items.extend(items);
             locator.rest_until = now.tick + REST;
+            locator.leads_ms.extend(clock_ms.map(|ms| ms.wrapping_sub(now.wall_ms) as i64));
+            let clocks = (locator.leads_ms.clone(), members.len());
+            self.note_clocks(worker, clocks, now);
             if !self.book.mirrors_of(worker).contains(&mirror) {
                 self.save(Record::Listed(worker, vec![mirror]));
             }

@@ -186,13 +186,18 @@ impl Core {
                 self.ask_mirror(worker, rest, now);
                 Some(())
             }
-            Message::Located(worker, nonce, mirror, members, items) => self.handle_located(
-                (worker, nonce),
-                (mirror, items.unwrap_or_default()),
-                members,
-                now,
-            ),
-            Message::Search(_) | Message::Locate(..) => None,
+            Message::Located(worker, nonce, mirror, members, items, clock_ms) => self
+                .handle_located(
+                    (worker, nonce),
+                    (mirror, items.unwrap_or_default(), clock_ms),
+                    members,
+                    now,
+                ),
+            Message::Keys(word) => {
+                self.handle_key_word(&word, now);
+                Some(())
+            }
+            Message::Search(_) | Message::Locate(..) | Message::AskKeys(_) => None,
         }
     }
 

@@ -23,6 +23,7 @@ mod custody;
 mod entry;
 mod held;
 mod incoming;
+mod inquiry;
 mod keys;
 mod left;
 mod loans;
@@ -48,6 +49,7 @@ pub use clock::{Boot, BootClock};
 pub use custody::{Handed, InputUse};
 pub use entry::{Delay, Entry, Hint, Said};
 pub use held::{Held, MAX_HELD_BYTES, Stored};
+pub use inquiry::Inquiry;
 pub use keys::{KeyJobs, KeyWord};
 pub use left::NotLeft;
 pub use moves::Spread;
@@ -101,6 +103,7 @@ pub struct Core {
     asked_at: Option<Duration>,
     backlog: Backlog,
     news: news::News,
+    inquiries: inquiry::Inquiries,
     attachments: attachments::Attachments,
     /// The wall clock when this core first made a request.
     started_ms: Option<u64>,
@@ -176,6 +179,7 @@ impl Core {
             asked_at: None,
             backlog: Backlog::default(),
             news: Default::default(),
+            inquiries: Default::default(),
             attachments: Default::default(),
             started_ms: None,
             searches_ended: 0,
@@ -391,6 +395,7 @@ impl Core {
             | LinkEvent::Forgotten(_)
             | LinkEvent::Keys(_) => {}
         }
+        self.advance_inquiries(now);
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
@@ -409,6 +414,7 @@ impl Core {
             self.advance_locating(worker, now);
             self.advance_search(worker, now);
         }
+        self.advance_inquiries(now);
     }
 
     pub fn poll_command(&mut self, now: Now) -> Option<LinkCommand> {
@@ -416,7 +422,13 @@ impl Core {
         std::mem::take(&mut self.cancelled).into_iter().for_each(|job| self.follow(job, true));
         self.asked_at.get_or_insert(now.tick);
         while self.link_is_up && self.commands.is_empty() {
-            let Some(&worker) = self.active.first() else { break };
+            let Some(&worker) = self.active.first() else {
+                // By now the gate has seen all that is due, so one round serves them all.
+                if self.tend_held(now) {
+                    continue;
+                }
+                break;
+            };
             if self.backlog.holds(worker) || self.send_to(worker, now).is_none() {
                 self.active.remove(&worker);
             }
@@ -436,7 +448,7 @@ impl Core {
         // Nothing is sent to a worker that is held, so its timers would stay due.
         let free = self.peers.iter().filter(|(worker, _)| !self.backlog.holds(**worker));
         let timeouts = free.filter_map(|(_, peer)| peer.timeout()).chain(self.backlog.timeout());
-        timeouts.min().filter(|_| self.link_is_up)
+        timeouts.chain(self.inquiries.timeout()).min().filter(|_| self.link_is_up)
     }
 
     /// The first thing that is no question also delivers what an earlier process could not: its
@@ -563,7 +575,8 @@ impl Core {
         self.advance_leaving(worker, now);
         let peer = self.peers.get_mut(&worker)?;
         let mut may_submit = || self.news.lets_pass(worker);
-        let mut batch = peer.next_batch(&self.book, &mut may_submit, now.tick, &mut self.rng)?;
+        let guards = (&mut may_submit, &mut self.inquiries.gate(&self.book, now));
+        let mut batch = peer.next_batch(&self.book, guards, now.tick, &mut self.rng)?;
         if !peer.session.as_ref()?.is_open() {
             batch.messages.push(ClientMessage::Mailbox(MailboxKey::new(&self.identity, worker)));
         }

@@ -12,6 +12,8 @@ pub enum Objection {
         "its key was given to worker {worker} as job {job:.12}, which has not signed that it never started"
     )]
     Elsewhere { worker: String, job: JobId },
+    #[error("worker {0} has a job with its key, which may have used the reagent or still may")]
+    Taken(String),
     #[error("you cancelled job {0:.12}, which has the same key and work")]
     Cancelled(JobId),
 }
@@ -27,14 +29,17 @@ impl Book {
         self.job(job).filter(|it| it.may_repeat())?.key.as_deref()
     }
 
+    /// By its request or outcome, or by what its worker has said since.
+    pub(super) fn is_reagent(&self, entry: &Entry) -> bool {
+        entry.needed_key() || entry.task().is_some_and(|task| self.requires_key(entry.worker, task))
+    }
+
     fn rival_elsewhere(&self, own: &Entry, key: &str) -> Option<Objection> {
         if own.again {
             return None;
         }
         let fleet_of = |it: &Entry| self.worker(it.worker)?.card.as_ref()?.fleet;
-        let is_marked = |it: &Entry| {
-            it.needed_key() || it.task().is_some_and(|task| self.requires_key(it.worker, task))
-        };
+        let is_marked = |it: &Entry| self.is_reagent(it);
         let is_rival = |it: &Entry| {
             // A fleet gives the key to only one of the two, if both ask for it.
             let is_apart = fleet_of(own).is_none_or(|fleet| fleet_of(it) != Some(fleet));

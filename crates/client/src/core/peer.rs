@@ -5,8 +5,15 @@
 //! acknowledged and theirs is not, so a slow worker never gets more work from being slow.
 
 use super::{
-    Book, Entry, Hint, QueryId, cards::Refresh, left::Leaving, locate::Locator, mailbox::Mailbox,
-    overtaken::Overtaken, path::PathEstimate,
+    Book, Entry, Hint, QueryId,
+    cards::Refresh,
+    clock::Hearing,
+    inquiry::{Gate, Passage},
+    left::Leaving,
+    locate::Locator,
+    mailbox::Mailbox,
+    overtaken::Overtaken,
+    path::PathEstimate,
 };
 use sealrun_protocol::{
     JobId, Rng,
@@ -46,6 +53,7 @@ pub(super) struct Peer {
     /// The wall clock when a card was last saved.
     pub card_saved_ms: Option<u64>,
     pub refresh: Refresh,
+    pub hearing: Hearing,
     pub absent: bool,
     /// When the relay last said so.
     pub absent_at: Duration,
@@ -137,6 +145,7 @@ impl Peer {
             card: None,
             card_saved_ms: None,
             refresh: Refresh::default(),
+            hearing: Hearing::default(),
             absent: false,
             absent_at: Duration::ZERO,
             is_asked: false,
@@ -393,11 +402,11 @@ impl Peer {
     }
 
     /// Returns `None` once there is nothing that may be sent now, and then sets the timers.
-    /// `may_submit` is asked before each request that could start a job.
+    /// The guards are asked before each request that could start a job.
     pub fn next_batch(
         &mut self,
         book: &Book,
-        may_submit: &mut impl FnMut() -> bool,
+        guards: (&mut impl FnMut() -> bool, &mut Gate),
         now: Duration,
         rng: &mut Rng,
     ) -> Option<Batch> {
@@ -416,7 +425,7 @@ impl Peer {
         let unacknowledged: usize = self.flights.values().map(|flight| flight.bytes).sum();
         if unacknowledged < self.path.window_bytes() {
             self.add_queries(&mut batch, &mut flight, now, rng);
-            self.add_jobs(&mut batch, &mut flight, book, may_submit);
+            self.add_jobs(&mut batch, &mut flight, book, guards);
             self.add_reports(&mut batch, &mut flight);
         }
         if !mem::take(&mut self.probe) && batch.messages.len() == 1 {
@@ -446,7 +455,9 @@ impl Peer {
             } else {
                 None
             };
-            if !flight.make_room(signed) {
+            let keys =
+                if let ClientMessage::Keys(_, keys) = &query.message { &keys[..] } else { &[] };
+            if !flight.make_room_with(signed, keys.iter().map(|key| key.len() + 3).sum()) {
                 return;
             }
             to.requests.extend(signed.map(|s| (Request::id(s), false)));
@@ -462,7 +473,7 @@ impl Peer {
         to: &mut Batch,
         flight: &mut Flight,
         book: &Book,
-        may_submit: &mut impl FnMut() -> bool,
+        (may_submit, gate): (&mut impl FnMut() -> bool, &mut Gate),
     ) {
         while let Some(&(last, _, job)) = self.due.first() {
             let (Some(tracked), Some(entry)) = (self.jobs.get_mut(&job), book.job(job)) else {
@@ -479,6 +490,12 @@ impl Peer {
             if last && signed.is_some() && (must_wait || !may_submit()) {
                 return;
             }
+            let passage = signed.map_or(Passage::Watch, |_| gate.passage(job));
+            if passage == Passage::Wait {
+                self.due.pop_first();
+                continue;
+            }
+            let signed = signed.filter(|_| passage == Passage::Send);
             let [signed, lapsed] = [signed, lapsed].map(|held| held?.if_readable());
             let (signed, lapsed) = (signed.as_deref(), lapsed.as_deref());
             if !flight.make_room(signed.or(lapsed)) {
@@ -584,7 +601,13 @@ impl Peer {
 impl Flight {
     /// Counts one more item, unless the message is full. A large request travels alone.
     fn make_room(&mut self, request: Option<&Signed>) -> bool {
-        let bytes = 112 + request.map_or(0, |signed| signed.body.len() + 34 * signed.path.len());
+        self.make_room_with(request, 0)
+    }
+
+    fn make_room_with(&mut self, request: Option<&Signed>, more_bytes: usize) -> bool {
+        let bytes = 112
+            + more_bytes
+            + request.map_or(0, |signed| signed.body.len() + 34 * signed.path.len());
         let fits = self.bytes == 0 || self.bytes + bytes <= BATCH_BYTES;
         self.bytes += if fits { bytes } else { 0 };
         fits

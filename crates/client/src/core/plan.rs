@@ -89,6 +89,18 @@ pub enum PlanError {
     )]
     TwoWorkers(String),
     #[error(
+        "worker {worker} has a job with this key, which may have used the reagent or still may; see \
+         `sealrun status {worker}/{key}`. To move a job that is still waiting, cancel it there first. \
+         Say `again` (--again) only if a run on both is meant"
+    )]
+    Taken { worker: String, key: String },
+    #[error(
+        "worker {0} has reagents too, and neither it nor its mirrors can say whether it has used this \
+         key. Switch it on, or upgrade it if it is on, and try again. If it is gone \
+         for good, `sealrun remove {0}`. Say `again` (--again) only if you know that it has not"
+    )]
+    Unanswered(String),
+    #[error(
         "its job {job:.12} is still pending for worker {worker}, which is no longer the one that it \
          names. To run it on the new one, `sealrun cancel {job:.12}`, and give the row a key"
     )]
@@ -123,15 +135,16 @@ impl PlanError {
     /// See [`crate::Error::code`].
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NoCard => "unreachable",
+            Self::NoCard | Self::Unanswered(_) => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
             Self::AlreadyOpen(_) | Self::JustAnswered => "already_open",
             Self::Cancelling(_) => "withdrawn",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
-            Self::Elsewhere { .. } | Self::TwoWorkers(_) | Self::Misdirected { .. } => {
-                "other_worker"
-            }
+            Self::Elsewhere { .. }
+            | Self::Taken { .. }
+            | Self::TwoWorkers(_)
+            | Self::Misdirected { .. } => "other_worker",
             Self::Readers { .. } => "readers_fixed",
             Self::Misfit(_) => "bad_input",
             Self::Lifetime | Self::ShortLived(_) => "bad_ttl",
@@ -271,6 +284,7 @@ impl Core {
             }
             if !again {
                 self.check_other_workers(&request, possible, &mut consumers).map_err(fail)?;
+                self.check_inquiry(&request, now).map_err(fail)?;
             }
             request.key_status = self.key_status(&request, again, possible, &reagents);
             if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {

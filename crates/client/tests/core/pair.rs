@@ -231,6 +231,8 @@ impl Pair {
                     wants_keys: false,
                     waiting: None,
                     fleet: None,
+                    knows_rows: None,
+                    list_key: None,
                 };
                 return vec![WorkerMessage::Card(*number, card)];
             }

@@ -265,7 +265,7 @@ impl<D: Disk> Mirror<D> {
     }
 
     /// `None` for an identity that may read nothing now.
-    fn clearance(
+    pub(super) fn clearance(
         &mut self,
         worker: Address,
         rules: Option<&Rules>,
@@ -309,6 +309,21 @@ impl<D: Disk> Mirror<D> {
         worker: Address,
     ) -> Result<Option<(Policy, Vec<u8>)>, Error> {
         crate::policy::held(&mut self.store, worker)
+    }
+
+    /// Whether nothing suggests that this mirror has forgotten an entry, or that the worker has gone
+    /// on without its set.
+    pub(super) fn is_sound_member(
+        &mut self,
+        worker: Address,
+        policy: &Policy,
+    ) -> Result<bool, Error> {
+        let question =
+            self.checks.question([self.identity.address(), worker], policy, None, None, None);
+        let own = self.word(question, Some(policy))?;
+        Ok(own.has_stayed.is_some()
+            && own.is_sealed.is_none()
+            && self.trust.may_serve_deposits_of(worker))
     }
 
     fn word(&mut self, question: Question, held: Option<&Policy>) -> Result<Word, Error> {

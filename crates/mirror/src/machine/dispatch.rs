@@ -33,7 +33,10 @@ impl<D: Disk> Mirror<D> {
                 return self.handle_read(Read::Search(search.into(), delivery.from), now);
             }
             Ok(Envelope::Mailbox(Message::Locate(worker, nonce, user))) => {
-                return self.handle_locate(worker, nonce, user, delivery.from);
+                return self.handle_locate((worker, nonce), user, delivery.from, now);
+            }
+            Ok(Envelope::Mailbox(Message::AskKeys(question))) => {
+                return self.handle_ask_keys(&question, delivery.from, now);
             }
             Ok(Envelope::Copies) => return self.handle_copies(&delivery.data, now),
             Ok(Envelope::Leave) => return self.handle_leave(delivery, now),

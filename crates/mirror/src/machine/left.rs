@@ -155,6 +155,6 @@ impl<D: Disk> Mirror<D> {
     }
 }
 
-fn members_in(policy: &Policy) -> Vec<Vec<Address>> {
+pub(super) fn members_in(policy: &Policy) -> Vec<Vec<Address>> {
     policy.members.iter().map(|set| set.iter().map(|it| it.0).collect()).collect()
 }

@@ -95,6 +95,9 @@ pub struct Worker {
     /// `None` until the worker, or another mirror, has shown a chain.
     #[n(17)]
     pub acceptor: Option<Box<Acceptor>>,
+    /// The newest entry with a tag for which `slips` had no room.
+    #[n(24)]
+    unfiled: Option<u64>,
     /// The tick of the worker's last call, if there has been one since the mirror started.
     #[cbor(skip)]
     pub called_at: Option<Duration>,
@@ -293,6 +296,11 @@ impl Worker {
         self.slips.as_ref()?.get(tag).copied()
     }
 
+    /// Whether a tag with no [entry](Self::slip_entry) is sure to have no deposit.
+    pub fn has_filed_all(&self) -> bool {
+        self.unfiled.is_none_or(|seq| seq < self.first_seq())
+    }
+
     fn file(&mut self, slips: Vec<Slip>, seq: u64) {
         for Slip(tags, deposit) in slips {
             let attached = deposit.as_ref().and_then(|it| it.attached);
@@ -304,6 +312,8 @@ impl Worker {
                 filed.remove(&tag);
                 if deposit.is_some() && (filed.len() as u64) < self.bytes / BYTES_PER_TAG {
                     filed.insert(tag, seq);
+                } else if deposit.is_some() {
+                    self.unfiled = Some(seq);
                 }
             }
         }

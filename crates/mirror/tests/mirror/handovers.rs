@@ -299,8 +299,15 @@ impl Site {
     fn leave(&mut self, node: usize) -> left::Answer {
         let (worker, user) = (self.worker().public(), &self.rigs[0].callers[USER].identity);
         let (blobs, epoch, grant) = Default::default();
-        let cover =
-            Cover { worker: worker.address(), lifetime_ms: 1, blobs, cancels: true, epoch, grant };
+        let cover = Cover {
+            worker: worker.address(),
+            lifetime_ms: 1,
+            blobs,
+            cancels: true,
+            epoch,
+            grant,
+            keys: None,
+        };
         let item = Item::new(user, worker, cover, Vec::new(), &mut Rng::seeded(1)).unwrap();
         let (head, data) = (Envelope::Leave.encode(), codec::encode(&item).into());
         let delivery = Delivery { from: Route::control(user.address()), head, data };

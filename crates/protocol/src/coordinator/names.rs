@@ -29,6 +29,10 @@ impl From<Hash> for Family {
 }
 
 impl Namer {
+    pub(crate) fn new(secret: Hash) -> Self {
+        Self(secret)
+    }
+
     /// The secret is the founder's entry, which is in every roster and never changes.
     pub fn of(fleet: Address, roster: &Roster) -> Option<Self> {
         let (id, filler) = roster.founder()?;

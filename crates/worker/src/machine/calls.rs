@@ -144,6 +144,8 @@ impl<D: Disk> Worker<D> {
             wants_keys: self.policy.keys_wanted().any(|holder| holder == caller.user),
             waiting: grant.and_then(|_| self.waiting()),
             fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
+            knows_rows: Some(true),
+            list_key: self.state.grant_of(caller.user).and_then(|it| self.list_key_for(it)),
         }
     }
 
@@ -184,6 +186,7 @@ impl<D: Disk> Worker<D> {
                 self.find_key(caller, key)?
             }
             ClientMessage::Find(_) => {}
+            ClientMessage::Keys(number, keys) => self.answer_keys(caller, number, &keys)?,
             ClientMessage::Rows(number, asked) => self.list_rows(caller, number, asked)?,
             ClientMessage::Watch(job, _) | ClientMessage::CancelId(job)
                 if self.answer_dropped_row(caller, job)? => {}

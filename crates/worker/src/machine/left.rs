@@ -137,6 +137,12 @@ impl Left {
         all.filter(|it| matches!(it.wish, Wish::Submit(_))).filter_map(|it| it.key)
     }
 
+    /// The keys of all the requests that may yet be accepted.
+    pub fn undecided_keys(&self) -> impl Iterator<Item = Family> {
+        let all = self.due.iter().chain(&self.waiting).chain(&self.lapsed);
+        all.filter(|it| matches!(it.wish, Wish::Submit(_))).filter_map(|it| Some(it.key?.1))
+    }
+
     /// Whether a request with this ID is undecided.
     pub fn may_bring(&self, job: JobId) -> bool {
         self.due.iter().chain(&self.waiting).chain(&self.lapsed).any(|it| it.job == job)

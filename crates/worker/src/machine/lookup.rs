@@ -2,6 +2,7 @@
 
 mod keys;
 mod results;
+mod taken;
 mod work;
 
 pub use keys::Spent;

@@ -34,6 +34,7 @@ mod fleet;
 mod gate;
 mod grants;
 mod history;
+mod key_list;
 mod left;
 mod lending;
 mod lookup;
@@ -120,6 +121,7 @@ pub struct Worker<D: Disk> {
     left: left::Left,
     lending: lending::Lending,
     mailbox: mailbox::Mailbox,
+    key_pass: Option<key_list::Pass>,
     packers: BTreeMap<JobId, packing::Packer>,
     policy: policy::Policy,
     readers: readers::Readers,
@@ -217,6 +219,7 @@ impl<D: Disk> Worker<D> {
             left: Default::default(),
             lending: Default::default(),
             mailbox: Default::default(),
+            key_pass: None,
             packers: BTreeMap::new(),
             policy: Default::default(),
             readers: Default::default(),
@@ -301,6 +304,7 @@ impl<D: Disk> Worker<D> {
         self.keep_time()?;
         self.watch_refill();
         self.note_keyed_tasks()?;
+        self.tend_key_list()?;
         self.join_claims()?;
         self.advance_fleet()?;
         self.watch_starts();
@@ -351,6 +355,7 @@ impl<D: Disk> Worker<D> {
             self.flush_at(),
             self.stop_gives_up_at(),
             self.deposits_due_at(),
+            self.can_list_more().then_some(self.now.tick),
             self.fleet_timeout(),
             self.claims.as_ref().and_then(|claims| claims.poll_timeout(self.now.tick)),
             self.partings.poll_timeout(self.now.tick),

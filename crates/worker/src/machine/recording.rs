@@ -3,6 +3,7 @@
 use super::{
     Result, Worker,
     commits::{self, Step},
+    key_list::Listing,
     sessions::NO_SESSION,
 };
 use crate::state::{UNWRITTEN, record::Record};
@@ -18,12 +19,13 @@ use std::{mem, time::Duration};
 impl<D: Disk> Worker<D> {
     pub(super) fn record(&mut self, record: Record) -> Result {
         let bytes = commits::stored_len(&record);
-        self.reserve(bytes)?;
+        let listing = Listing::of(&record);
+        self.reserve(bytes + listing.map_or(0, Listing::bytes))?;
         self.policy.note_record(&record);
         self.doubt_deposits(&record)?;
         self.state.apply(&record, UNWRITTEN);
         self.commits.push(record, bytes);
-        Ok(())
+        listing.map_or(Ok(()), |listing| self.add_to_list(listing))
     }
 
     /// The next `spare` bytes of records will share its entry.

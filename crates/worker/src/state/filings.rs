@@ -12,6 +12,18 @@ pub struct Filings {
     pub keys: BTreeMap<Address, MailboxKey>,
     /// See [`Note::Through`].
     pub through: Option<u64>,
+    pub listed: Option<Listed>,
+}
+
+/// How far the mirrors' [list of keys](sealrun_protocol::key_list) goes.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Listed {
+    /// Those with `require_key` whose earlier keys it has too.
+    #[n(0)]
+    pub tasks: Vec<String>,
+    /// Whether the mirrors may call any other key free.
+    #[n(1)]
+    pub is_whole: bool,
 }
 
 /// For whom a job's deposit was made, and under which names besides its ID.
@@ -40,6 +52,8 @@ pub enum Note {
     Through(#[n(0)] u64),
     #[n(2)]
     Key(#[n(0)] Address, #[n(1)] MailboxKey),
+    #[n(3)]
+    Listed(#[n(0)] Listed),
 }
 
 impl State {
@@ -54,6 +68,7 @@ impl Filings {
         match note {
             Note::Filed(job, filing) => drop(self.jobs.insert(*job, filing.clone())),
             Note::Key(reader, key) => drop(self.keys.insert(*reader, *key)),
+            Note::Listed(listed) => self.listed = Some(listed.clone()),
             Note::Through(seq) => self.through = Some(*seq),
         }
     }

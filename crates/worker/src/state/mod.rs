@@ -126,6 +126,7 @@ pub enum Subject {
     Extension(JobId, JobId),
     Permits(JobId),
     MailboxKey(Address),
+    Listed,
     Fleet(crate::fleet::Subject),
     Doubt(Family),
     Uploaded,
@@ -271,6 +272,7 @@ impl State {
             Subject::MailboxKey(of) => {
                 Some(Record::Mailbox(Note::Key(of, *self.filings.keys.get(&of)?)))
             }
+            Subject::Listed => Some(Record::Mailbox(Note::Listed(self.filings.listed.clone()?))),
             Subject::Fleet(subject) => self.fleet.current(subject).map(Record::Fleet),
             Subject::Doubt(key) => {
                 Some(Record::Claims(claims::Record::Doubt(key, *self.claims.doubts.get(&key)?)))
@@ -520,6 +522,7 @@ impl Subject {
             Record::Pauses(_) => Some(Self::Pauses),
             Record::Grant(grant) => Some(Self::Grant(grant.id)),
             Record::Mailbox(Note::Key(reader, _)) => Some(Self::MailboxKey(*reader)),
+            Record::Mailbox(Note::Listed(_)) => Some(Self::Listed),
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
             Record::Claims(claims::Record::Doubt(key, _)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),

@@ -333,7 +333,8 @@ impl Bench {
     /// Hands these to the mirror alone.
     pub fn leave(&mut self, user: usize, wishes: Vec<Wish>) {
         let (worker, (blobs, cancels, epoch, grant)) = (self.address(), Default::default());
-        let cover = Cover { worker, lifetime_ms: 3_600_000, blobs, cancels, epoch, grant };
+        let cover =
+            Cover { worker, lifetime_ms: 3_600_000, blobs, cancels, epoch, grant, keys: None };
         let item =
             Item::new(&self.users[user], self.identity.public(), cover, wishes, &mut self.rng);
         let (head, data) = (Envelope::Leave.encode(), codec::encode(&item.unwrap()).into());

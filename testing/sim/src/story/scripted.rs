@@ -1,11 +1,13 @@
 //! Stories that chance would seldom tell in full.
 
+mod client_clocks;
 mod crashes;
 mod erasures;
 mod forgotten;
 mod holders;
 mod homes;
 mod moves;
+mod other_workers;
 mod outputs;
 mod placement;
 mod repairs;

@@ -7,7 +7,7 @@ mod inputs;
 mod items;
 mod plan;
 
-use super::{Book, Core, Entry, Event, Fact, Hint, Record, peer::Peer};
+use super::{Book, Core, Entry, Event, Fact, Hint, Record, inquiry::Passage, peer::Peer};
 use inputs::Inputs;
 use items::{Items, Members};
 use sealrun_protocol::{
@@ -74,6 +74,8 @@ pub(super) struct Leaving {
     steps: BTreeMap<JobId, Step>,
     /// Those whose step is in no item yet, in the order in which they were made.
     due: BTreeSet<(Step, u64, JobId)>,
+    /// Those that have been taken from `due`, and wait for the home's other workers.
+    held: BTreeSet<JobId>,
     items: Items,
     members: Members,
     inputs: Option<Box<Inputs>>,
@@ -138,11 +140,18 @@ impl Leaving {
     pub fn end(&mut self, job: JobId, entry: &Entry) {
         let Some(step) = self.steps.remove(&job) else { return };
         self.due.remove(&(step, entry.order, job));
+        self.held.remove(&job);
         self.uploaded_in.remove(&job);
         self.inputs.iter_mut().for_each(|inputs| inputs.stop(job));
         if self.steps.is_empty() {
             (self.items, self.inputs) = Default::default();
         }
+    }
+
+    /// Makes a held job's step due again.
+    pub fn bring_up(&mut self, job: JobId, entry: &Entry) {
+        let step = self.held.take(&job).and_then(|job| self.steps.get(&job));
+        self.due.extend(step.map(|&step| (step, entry.order, job)));
     }
 
     /// A cancelled request must not reach a mirror later. Those that shared its item get a new one.
@@ -310,9 +319,10 @@ impl Core {
             && self.peers[&worker].leaving.items.has_room()
             && !(self.is_searching(worker) && self.next_may_be_refused(worker))
         {
-            let Some((step, jobs)) = self.peers.get_mut(&worker)?.leaving.pack(&self.book) else {
-                break;
-            };
+            let leaving = &mut self.peers.get_mut(&worker)?.leaving;
+            let Some((step, mut jobs)) = leaving.pack(&self.book) else { break };
+            let mut gate = self.inquiries.gate(&self.book, now);
+            leaving.held.extend(jobs.extract_if(.., |job| gate.passage(*job) != Passage::Send));
             self.seal_item(worker, step, jobs, now);
         }
         let leaving = &mut self.peers.get_mut(&worker)?.leaving;
@@ -345,8 +355,10 @@ impl Core {
 
     fn seal_item(&mut self, worker: Address, step: Step, jobs: Vec<JobId>, now: Now) -> Option<()> {
         let cancels = step == Step::Cancel;
-        let mut cover =
-            Cover { worker, lifetime_ms: 0, blobs: Vec::new(), cancels, epoch: None, grant: None };
+        let (lifetime_ms, blobs, epoch, grant) = Default::default();
+        let keys = (!cancels).then(Vec::new);
+        let mut cover = Cover { worker, lifetime_ms, blobs, cancels, epoch, grant, keys };
+        let list_key = self.book.worker(worker).and_then(|it| it.card.as_ref()?.list_key);
         let (mut wishes, mut sealed) = (Vec::new(), Vec::new());
         for job in jobs {
             let entry = self.book.job(job)?;
@@ -384,6 +396,11 @@ impl Core {
                 entry.made_ms.filter(|_| !cancels).map(|ms| now.wall_ms.saturating_sub(ms));
             cover.lifetime_ms = cover.lifetime_ms.max(steady(lifetime_ms + age_ms.unwrap_or(0)));
             (cover.epoch, cover.grant) = entry.terms().filter(|_| !cancels).unzip();
+            if let Some(key) = entry.key.as_ref().filter(|_| self.book.is_reagent(entry)) {
+                let all = cover.keys.take().zip(list_key);
+                cover.keys =
+                    all.map(|(tags, list)| tags.into_iter().chain(list.tags(key)).collect());
+            }
             if matches!(wish, Wish::Submit(_)) {
                 wishes.extend(self.extended_by(entry).into_iter().map(|it| Wish::Extends(job, it)));
             }

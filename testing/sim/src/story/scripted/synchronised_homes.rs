@@ -333,7 +333,17 @@ fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
     let mut tool = Tool::new(disks.iter().map(outbox), true);
     for (time_ms, user, grant) in [(0, &new, Some(GrantId([1; 16]))), (1, &old, None)] {
         let (epoch, mirrors, wants_keys, waiting, fleet) = Default::default();
-        let card = Card { epoch, time_ms, grant, mirrors, wants_keys, waiting, fleet };
+        let card = Card {
+            epoch,
+            time_ms,
+            grant,
+            mirrors,
+            wants_keys,
+            waiting,
+            fleet,
+            knows_rows: None,
+            list_key: None,
+        };
         let records = vec![
             Record::Worker(worker.public().clone()),
             Record::Card(at, card, 0, None),

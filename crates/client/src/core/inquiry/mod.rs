@@ -1,0 +1,297 @@
+//! Asks the home's other workers whether they have a reagent's key, before it goes to this one.
+//!
+//! Outside a fleet, only the workers know: the home may be a second one, or an old copy. So a request
+//! leaves only just after each of them, or its mirrors, has said that the key is free there.
+
+mod mirrors;
+mod round;
+
+use super::{Book, Core, Delay, Entry, Event, Objection, Pinned, PlanError};
+use round::Round;
+use sealrun_protocol::{
+    Address, JobId, Now,
+    job::{KeyScope, Request},
+};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
+
+/// For so long after its round, an answer serves. One that says nothing is then asked for again.
+const FRESH: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Inquiries {
+    rounds: BTreeMap<Inquiry, Round>,
+    last: u64,
+    /// By worker and key, with the end of their rounds.
+    findings: BTreeMap<Address, BTreeMap<String, (Finding, Now)>>,
+    /// The requests that are held back, and whether a round is asking for each.
+    held: BTreeMap<JobId, bool>,
+    /// What [`Gate::passage`] has found, and the core has yet to act on.
+    noted: Vec<(JobId, Standing)>,
+    retry_at: Option<Duration>,
+    /// Rounds in a row that have left a request held.
+    failures: u32,
+}
+
+/// See [`Core::inquire`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Inquiry(u64);
+
+/// What one worker has of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Finding {
+    Free,
+    Taken,
+    /// Its mirrors have it. They do not learn at once that its job has ended unstarted.
+    Listed,
+    Unanswered,
+}
+
+/// What all the other workers have of a key, with the first that stands in its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Free,
+    Unanswered(Address),
+    Unasked,
+    Taken(Address),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Passage {
+    Send,
+    /// A round will bring it up again.
+    Wait,
+    /// An earlier copy may have been accepted.
+    Watch,
+}
+
+/// Judges the requests that are about to leave for one worker, or its mirrors.
+pub(super) struct Gate<'a> {
+    inquiries: &'a mut Inquiries,
+    book: &'a Book,
+    now: Now,
+    /// For the last task, and whether that was a reagent's.
+    others: Option<((&'a str, bool), Vec<Address>)>,
+}
+
+impl Book {
+    /// The workers that may have consumed a key which this task is to get, and that no fleet keeps from it.
+    fn to_ask(&self, worker: Address, task: &str, is_reagent: bool) -> Vec<Address> {
+        let fleet_of = |pinned: &Pinned| pinned.card.as_ref()?.fleet;
+        let fleet = self.worker(worker).and_then(fleet_of);
+        let others = self.workers().filter(|(address, pinned)| {
+            *address != worker
+                && (fleet.is_none() || fleet_of(pinned) != fleet)
+                && pinned.is_in_use()
+                // Workers may give the task different names, and may differ on whether it needs a key.
+                && pinned.tasks.iter().any(|it| it.require_key && (is_reagent || it.name == task))
+        });
+        others.map(|(address, _)| address).collect()
+    }
+
+    /// Whether this home itself has sent the key there with `again`, and so means both runs.
+    fn means_both(&self, other: Address, key: &str) -> bool {
+        self.keyed(other, key).any(|(_, it)| it.again && it.made_ms.is_some())
+    }
+
+    /// Whether that worker has signed that no job of its own has consumed the key, or will.
+    fn never_will(&self, other: Address, key: &str) -> bool {
+        let is_freed = |it: &Entry| it.never_started() && it.key_scope() == Some(KeyScope::Worker);
+        self.keyed(other, key).any(|(_, it)| is_freed(it))
+    }
+}
+
+impl Pinned {
+    fn is_in_use(&self) -> bool {
+        !self.is_removed && self.card.as_ref().is_some_and(|card| card.grant.is_some())
+    }
+}
+
+impl Inquiries {
+    pub fn gate<'a>(&'a mut self, book: &'a Book, now: Now) -> Gate<'a> {
+        Gate { inquiries: self, book, now, others: None }
+    }
+
+    pub fn holds(&self, job: JobId) -> bool {
+        self.held.contains_key(&job)
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.rounds.values().map(Round::timeout).chain(self.retry_at).min()
+    }
+
+    fn standing(&self, book: &Book, others: &[Address], key: &str, now: Now) -> Standing {
+        let at = |&other: &Address| {
+            let found = self.findings.get(&other).and_then(|keys| keys.get(key));
+            match found.filter(|(_, then)| is_fresh(*then, now)).map(|(finding, _)| finding) {
+                Some(Finding::Free) => Standing::Free,
+                _ if book.means_both(other, key) => Standing::Free,
+                None => Standing::Unasked,
+                Some(Finding::Taken) => Standing::Taken(other),
+                Some(_) if book.never_will(other, key) => Standing::Free,
+                Some(Finding::Listed) => Standing::Taken(other),
+                Some(Finding::Unanswered) => Standing::Unanswered(other),
+            }
+        };
+        others.iter().map(at).max().unwrap_or(Standing::Free)
+    }
+}
+
+impl Gate<'_> {
+    pub fn passage(&mut self, job: JobId) -> Passage {
+        let Self { inquiries, book, now, others } = self;
+        let keyed = book.job(job).and_then(|it| Some((it, it.key.as_deref()?, it.task()?)));
+        let standing = match keyed.filter(|(it, ..)| it.may_repeat() && !it.again) {
+            Some((entry, key, task)) => {
+                let kind = (task, book.is_reagent(entry));
+                others.take_if(|(last, _)| *last != kind);
+                let new = || (kind, book.to_ask(entry.worker, task, kind.1));
+                inquiries.standing(book, &others.get_or_insert_with(new).1, key, *now)
+            }
+            None => Standing::Free,
+        };
+        if standing != Standing::Free || inquiries.holds(job) {
+            inquiries.noted.push((job, standing));
+        }
+        match standing {
+            Standing::Free => Passage::Send,
+            Standing::Unasked => Passage::Wait,
+            Standing::Taken(_) | Standing::Unanswered(_) => Passage::Watch,
+        }
+    }
+}
+
+impl Core {
+    /// Whether another worker must be asked before a key goes to this task.
+    pub fn must_inquire(&self, worker: Address, task: &str) -> bool {
+        !self.others_for(worker, task).is_empty()
+    }
+
+    /// Asks about these keys all at once, ahead of their [plan](Core::plan), which then refuses any that
+    /// is not known to be free. Without it, a request is saved, and is asked about when it is to leave.
+    pub fn inquire(
+        &mut self,
+        worker: Address,
+        task: &str,
+        keys: BTreeSet<String>,
+        now: Now,
+    ) -> Option<Inquiry> {
+        let others = self.others_for(worker, task);
+        let is_needed = self.link_is_up && !others.is_empty() && !keys.is_empty();
+        is_needed.then(|| self.begin_round(others, keys, Vec::new(), now))
+    }
+
+    /// [`Core::searches_ended`] changes when that is over.
+    pub fn is_inquiring(&self, inquiry: Inquiry) -> bool {
+        self.inquiries.rounds.contains_key(&inquiry)
+    }
+
+    /// A key that nobody has just been asked about passes here, and meets the gate later.
+    pub(super) fn check_inquiry(&self, request: &Request, now: Now) -> Result<(), PlanError> {
+        let keyed = request.task().zip(request.key.as_ref());
+        let Some((task, key)) = keyed.filter(|_| !self.inquiries.findings.is_empty()) else {
+            return Ok(());
+        };
+        match self.inquiries.standing(&self.book, &self.others_for(request.worker, task), key, now)
+        {
+            Standing::Free | Standing::Unasked => Ok(()),
+            Standing::Unanswered(other) => Err(PlanError::Unanswered(self.book.name_of(other))),
+            Standing::Taken(other) => {
+                Err(PlanError::Taken { worker: self.book.name_of(other), key: key.clone() })
+            }
+        }
+    }
+
+    /// Acts on what the gate has found. Returns whether there may be more to send.
+    pub(super) fn tend_held(&mut self, now: Now) -> bool {
+        let noted = mem::take(&mut self.inquiries.noted);
+        let (has_news, mut unasked) = (!noted.is_empty(), BTreeMap::<_, Vec<_>>::new());
+        for (job, standing) in noted {
+            match standing {
+                Standing::Free => self.end_hold(job),
+                Standing::Taken(other) => {
+                    self.end_hold(job);
+                    self.withhold(job, Objection::Taken(self.book.name_of(other)));
+                }
+                Standing::Unanswered(other) => self.hold_for(job, other, now),
+                Standing::Unasked => {
+                    if self.inquiries.held.insert(job, true) != Some(true)
+                        && let Some(entry) = self.book.job(job)
+                        && let Some(task) = entry.task()
+                    {
+                        let kind = (entry.worker, task.to_owned(), self.book.is_reagent(entry));
+                        unasked.entry(kind).or_default().push(job);
+                    }
+                }
+            }
+        }
+        for ((worker, task, is_reagent), jobs) in unasked {
+            let keys = jobs.iter().filter_map(|job| self.book.job(*job)?.key.clone()).collect();
+            self.begin_round(self.book.to_ask(worker, &task, is_reagent), keys, jobs, now);
+        }
+        has_news
+    }
+
+    pub(super) fn advance_inquiries(&mut self, now: Now) {
+        self.advance_rounds(now);
+        if self.inquiries.retry_at.take_if(|at| *at <= now.tick).is_some() {
+            let resting = self.inquiries.held.iter().filter(|(_, is_asked)| !**is_asked);
+            self.bring_up(resting.map(|(job, _)| *job).collect());
+        }
+    }
+
+    fn others_for(&self, worker: Address, task: &str) -> Vec<Address> {
+        self.book.to_ask(worker, task, self.book.requires_key(worker, task))
+    }
+
+    /// Has the gate judge these requests again.
+    fn bring_up(&mut self, jobs: Vec<JobId>) {
+        for job in jobs {
+            let Some(entry) = self.book.job(job).filter(|it| it.may_repeat()) else {
+                self.inquiries.held.remove(&job);
+                continue;
+            };
+            self.inquiries.held.entry(job).and_modify(|is_asked| *is_asked = false);
+            if let Some(peer) = self.peers.get_mut(&entry.worker) {
+                peer.ask_again([job], &self.book);
+                peer.leaving.bring_up(job, entry);
+                self.active.insert(entry.worker);
+            }
+        }
+    }
+
+    /// The request is saved, and may have been sent, so it waits where a new one would be refused.
+    fn hold_for(&mut self, job: JobId, other: Address, now: Now) {
+        self.inquiries.held.entry(job).or_insert(false);
+        self.inquiries.retry_at.get_or_insert(now.tick + FRESH);
+        let name = self.book.name_of(other);
+        let why = format!(
+            "worker {name}, or its mirrors, to say whether it has used this key. Switch it on, or run \
+             `sealrun remove {name}` if it is gone for good"
+        );
+        self.book
+            .job_mut(job)
+            .into_iter()
+            .for_each(|it| it.waiting = Some(Delay::Obstacle(why.clone())));
+        self.events.push_back(Event::Changed(job));
+    }
+
+    fn end_hold(&mut self, job: JobId) {
+        self.inquiries.held.remove(&job);
+        let Some(entry) = self.book.job_mut(job) else { return };
+        entry.waiting = None;
+        if let Some(peer) = self.peers.get_mut(&entry.worker) {
+            peer.leaving.bring_up(job, entry);
+            self.active.insert(entry.worker);
+        }
+    }
+}
+
+/// The two clocks part when the machine sleeps.
+fn is_fresh(then: Now, now: Now) -> bool {
+    let on_the_wall = Duration::from_millis(now.wall_ms.abs_diff(then.wall_ms));
+    now.tick.saturating_sub(then.tick).max(on_the_wall) < FRESH
+}

@@ -1,0 +1,176 @@
+//! One asking of some workers about some keys. Its answers count together, from its end.
+
+use super::{Core, Finding, Inquiry, is_fresh, mirrors::Poll};
+use crate::core::{Pinned, QueryId};
+use sealrun_protocol::{
+    Address, JobId, Now, backoff,
+    key_list::{MAX_KEYS, SignedWord},
+    message::ClientMessage,
+};
+use std::{collections::BTreeSet, mem, time::Duration};
+
+/// A round ends when it has got no further for so long. That doubles while a request stays held.
+const PATIENCE: Duration = Duration::from_secs(6);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+/// The relay is slow to notice a machine that lost power, so the mirrors are asked after this too.
+const SILENCE: Duration = Duration::from_millis(700);
+/// Parts about which one worker's mirrors are being asked at once.
+const WINDOW: usize = 2;
+
+pub(super) struct Round {
+    /// Each worker's lie together.
+    parts: Vec<Part>,
+    /// The requests that wait for it.
+    jobs: Vec<JobId>,
+    patience: Duration,
+    /// When it began, or a part was last answered.
+    progress: Now,
+    /// `None` once it has passed.
+    silent_at: Option<Duration>,
+}
+
+/// One question to one worker.
+struct Part {
+    worker: Address,
+    keys: Vec<String>,
+    number: u64,
+    query: QueryId,
+    poll: Option<Poll>,
+    /// The places of the keys that are not free, and what they are.
+    answer: Option<(BTreeSet<u32>, Finding)>,
+}
+
+impl Round {
+    pub fn timeout(&self) -> Duration {
+        let polls = self.open().filter_map(|part| Some(part.poll.as_ref()?.retry_at));
+        polls.chain(self.silent_at).fold(self.progress.tick + self.patience, Duration::min)
+    }
+
+    fn open(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.answer.is_none())
+    }
+
+    /// Its first answers would be old, as after the machine has slept.
+    fn is_overdue(&self, now: Now) -> bool {
+        let on_the_wall = Duration::from_millis(now.wall_ms.abs_diff(self.progress.wall_ms));
+        now.tick.saturating_sub(self.progress.tick).max(on_the_wall) > 2 * self.patience
+    }
+}
+
+impl Core {
+    pub(in crate::core) fn handle_keys(&mut self, from: (Address, u64), taken: Vec<u32>, now: Now) {
+        let answer = |part: &mut Part| ((part.worker, part.number) == from).then(|| taken.clone());
+        self.answer_part(answer, Finding::Taken, now);
+    }
+
+    pub(in crate::core) fn handle_key_word(&mut self, word: &SignedWord, now: Now) {
+        self.answer_part(|part| part.poll.as_mut()?.handle_word(word), Finding::Listed, now);
+    }
+
+    pub(super) fn begin_round(
+        &mut self,
+        workers: Vec<Address>,
+        keys: BTreeSet<String>,
+        jobs: Vec<JobId>,
+        now: Now,
+    ) -> Inquiry {
+        let (keys, mut parts) = (Vec::from_iter(keys), Vec::new());
+        for worker in workers {
+            for keys in keys.chunks(MAX_KEYS).map(<[_]>::to_vec) {
+                let number = self.rng.u64();
+                let query = self.query(worker, ClientMessage::Keys(number, keys.clone()));
+                parts.push(Part { worker, keys, number, query, poll: None, answer: None });
+            }
+        }
+        let failures = if jobs.is_empty() { 0 } else { self.inquiries.failures };
+        let patience = backoff(PATIENCE, failures, LONGEST_PATIENCE);
+        let round =
+            Round { parts, jobs, patience, progress: now, silent_at: Some(now.tick + SILENCE) };
+        self.inquiries.last += 1;
+        let inquiry = Inquiry(self.inquiries.last);
+        self.inquiries.rounds.insert(inquiry, round);
+        inquiry
+    }
+
+    pub(super) fn advance_rounds(&mut self, now: Now) {
+        for (inquiry, mut round) in mem::take(&mut self.inquiries.rounds) {
+            // A worker that has ended the user's grant shows that in its card, and says no more.
+            let is_awaited =
+                |part: &Part| self.book.worker(part.worker).is_some_and(Pinned::is_in_use);
+            if !round.open().any(is_awaited) || round.progress.tick + round.patience <= now.tick {
+                self.end_round(round, now);
+            } else {
+                self.poll_mirrors(&mut round, now);
+                self.inquiries.rounds.insert(inquiry, round);
+            }
+        }
+    }
+
+    fn answer_part(
+        &mut self,
+        mut answer: impl FnMut(&mut Part) -> Option<Vec<u32>>,
+        finding: Finding,
+        now: Now,
+    ) {
+        for round in self.inquiries.rounds.values_mut().filter(|round| !round.is_overdue(now)) {
+            for part in round.parts.iter_mut().filter(|part| part.answer.is_none()) {
+                if let Some(taken) = answer(part) {
+                    part.answer = Some((taken.into_iter().collect(), finding));
+                    round.progress = now;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn poll_mirrors(&mut self, round: &mut Round, now: Now) {
+        round.silent_at.take_if(|at| *at <= now.tick);
+        let is_late = round.silent_at.is_none();
+        for parts in round.parts.chunk_by_mut(|one, next| one.worker == next.worker) {
+            let worker = parts[0].worker;
+            let card = self.book.worker(worker).and_then(|it| it.card.as_ref());
+            let list_key = card.and_then(|it| it.list_key);
+            let Some(list_key) = list_key.filter(|_| is_late || self.is_absent(worker)) else {
+                continue;
+            };
+            for part in parts.iter_mut().filter(|part| part.answer.is_none()).take(WINDOW) {
+                let user = self.card_holder(worker).clone();
+                let new = || Poll::new((&user, worker), list_key, &part.keys, &mut self.rng);
+                let poll = part.poll.get_or_insert_with(new);
+                if poll.send(self.book.mirrors_of(worker), &mut self.commands, now.tick) {
+                    self.locate_mirrors(worker, now);
+                }
+            }
+        }
+    }
+
+    fn end_round(&mut self, round: Round, now: Now) {
+        let Round { parts, jobs, .. } = &round;
+        parts.iter().for_each(|part| self.abandon(part.query));
+        let inquiries = &mut self.inquiries;
+        inquiries.findings.retain(|_, keys| {
+            keys.retain(|_, (_, then)| is_fresh(*then, now));
+            !keys.is_empty()
+        });
+        // With no link, or after a sleep, it has found out nothing.
+        let counts = self.link_is_up && !round.is_overdue(now);
+        for Part { worker, keys, answer, .. } in parts.iter().filter(|_| counts) {
+            let found = (0..).zip(keys).map(|(place, key)| {
+                let finding = match answer {
+                    Some((taken, finding)) if taken.contains(&place) => *finding,
+                    Some(_) => Finding::Free,
+                    None => Finding::Unanswered,
+                };
+                (key.clone(), (finding, now))
+            });
+            inquiries.findings.entry(*worker).or_default().extend(found);
+        }
+        if round.open().next().is_none() {
+            inquiries.failures = 0;
+        } else if counts && !jobs.is_empty() {
+            inquiries.failures = inquiries.failures.saturating_add(1);
+        }
+        self.searches_ended += 1;
+        self.bring_up(round.jobs);
+    }
+}

@@ -1,0 +1,57 @@
+//! Tells a user which reagents' keys a worker has taken, while the worker cannot.
+
+use super::Mirror;
+use crate::Error;
+use sealrun_protocol::{
+    Envelope, Now,
+    key_list::{MAX_TAGS, Word, question_id, whole_tag},
+    mailbox::{ByteTag, Message, Search},
+    policy::Policy,
+    route::{Datagram, LinkCommand, Route},
+};
+use sealrun_storage::Disk;
+
+impl<D: Disk> Mirror<D> {
+    /// The answer awaits no sync: what is not synced yet can only add to the keys that it names.
+    pub(super) fn handle_ask_keys(
+        &mut self,
+        question: &Search,
+        from: Route,
+        now: Now,
+    ) -> Result<(), Error> {
+        if question.tags.len() > MAX_TAGS || !question.is_genuine() {
+            return self.reject();
+        }
+        let Some((policy, _)) = self.held_policy(question.worker)? else { return Ok(()) };
+        let word = Word {
+            question: question_id(question),
+            taken: self.taken_keys(question, &policy, now)?,
+            members: super::left::members_in(&policy),
+            set: policy.set,
+        };
+        let answer = Envelope::Mailbox(Message::Keys(word.sign(&self.identity).into()));
+        self.commands.push_back(LinkCommand::Send(Datagram::new(from, answer.encode())));
+        Ok(())
+    }
+
+    /// `None` unless this mirror still has all that it has confirmed, as a member of the newest set.
+    fn taken_keys(
+        &mut self,
+        question: &Search,
+        policy: &Policy,
+        now: Now,
+    ) -> Result<Option<Vec<ByteTag>>, Error> {
+        let (worker, reader) = (question.worker, question.reader.address());
+        if !self.is_sound_member(worker, policy)?
+            || self.clearance(worker, Some(&policy.rules), reader, now)?.is_none()
+            || self.is_revoked(worker, &policy.rules, reader, None)?
+        {
+            return Ok(None);
+        }
+        let log = self.store.worker(&worker);
+        let log = log.filter(|it| it.slip_entry(&whole_tag()).is_some() && it.has_filed_all());
+        let Some((log, left)) = log.zip(self.left.keys(worker)) else { return Ok(None) };
+        let is_taken = |tag: &&ByteTag| log.slip_entry(tag).is_some() || left.contains(tag);
+        Ok(Some(question.tags.iter().filter(is_taken).copied().collect()))
+    }
+}

@@ -1,0 +1,22 @@
+# A client's clock stepped ahead, and an expired reagent started
+
+**Found by** a model that read the rules about clocks.
+
+**How it showed.** A laptop's clock stepped an hour ahead while its worker was off. A reagent that it left with `--ttl 5s` started 15 s later.
+
+**Cause.** A deadline is the saved card's time, plus the card's age by the client's clock. The time since boot shows a step, but only 5 minutes of it
+were taken off, since a virtual machine that was paused looks the same.
+
+**Fix.** The whole step is taken off, except for what most of the worker's mirrors have seen pass since the card. Their answer to *locate* now has their
+clocks. Across a reboot, and on systems that do not tell their time since boot, the card is at most 5 minutes older than the mirrors say.
+
+**What was weighed.** Going by the mirrors alone would let the relay stretch any deadline. As it is, they can only choose between the two ages that
+the client's own clocks allow. Mirrors that are slow can make a request expire early, which spends no key.
+
+**Cost.** One round trip when the worker is off and the card's age is in doubt. A paused virtual machine that cannot reach the mirrors dates its
+request early by the length of the pause.
+
+**Still open.** If no mirror can be reached, a step across a reboot is not seen.
+
+**Test.** `testing/regressions/client/a-client-clock-that-steps-ahead-starts-an-expired-reagent.py`, and the story
+`a_step_of_a_clients_clock_stretches_no_left_request`.
