@@ -245,6 +245,12 @@ impl Replicator {
 
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
+        self.untrack(blob);
+        self.survey(blob, now);
+    }
+
+    /// Leaves what the mirrors have of a blob as it is.
+    pub fn untrack(&mut self, blob: BlobId) {
         self.pushes.remove(blob);
         self.short.remove(&blob);
         self.withdrawn.remove(&blob);
@@ -254,9 +260,12 @@ impl Replicator {
             mirror.copies.remove(&blob);
             mirror.refused.remove(&blob);
             mirror.fetches.end(blob);
-            tracked.as_ref().map(|tracked| mirror.unsent.remove(&tracked.rank));
+            if let Some(tracked) = &tracked {
+                mirror.unsent.remove(&tracked.rank);
+                // It would now be an order to drop it.
+                mirror.questions.remove(&blob);
+            }
         }
-        self.survey(blob, now);
     }
 
     /// Asks every mirror afresh what it has.

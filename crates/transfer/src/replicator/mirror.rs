@@ -148,7 +148,9 @@ impl Mirror {
         wanted: impl Fn(BlobId) -> Option<&'a Tracked>,
         now: Duration,
     ) -> Order {
-        let flying: BTreeSet<_> = self.window.in_flight().map(|key| key.0).collect();
+        let flying = self.window.in_flight().map(|key| key.0);
+        // Only a question drops a blob.
+        let flying: BTreeSet<_> = flying.filter(|&blob| wanted(blob).is_some()).collect();
         let (mut items, mut lists, mut room) = (Vec::new(), BTreeMap::new(), MAX_READERS);
         for &blob in flying.iter().chain(self.questions.difference(&flying)).take(MAX_ORDER_ITEMS) {
             let Some(tracked) = wanted(blob).filter(|_| !self.retired) else {

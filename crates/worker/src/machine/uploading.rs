@@ -34,6 +34,10 @@ impl<D: Disk> Worker<D> {
         };
         if inputs == Inputs::Stored {
             self.uploads.note_stored(job);
+            // It was paused just then, so the mirrors may drop it. It is stored anew when it goes on.
+            if !self.uploads.is_stored(job) {
+                return Ok(());
+            }
         }
         self.admit(caller, request, false, inputs)
     }
@@ -62,8 +66,8 @@ impl<D: Disk> Worker<D> {
             + usize::from(self.commits.has_outcome() || self.journal.needs_this_disk())
     }
 
-    /// A mirror has listed these. They may belong to a copy that has taken over from this one,
-    /// unless a later commit shows that none has.
+    /// The mirrors may have these, which the blob store does not keep there. They may belong to a
+    /// copy that has taken over from this one, unless a later commit shows that none has.
     pub(super) fn drop_strays(&mut self, strays: &[BlobId]) -> Result {
         let mut strays = BTreeSet::from_iter(strays.iter().copied());
         let open = self.scheduler.jobs().flat_map(|(_, it)| [it.upload, it.result_blob()]);

@@ -11,7 +11,7 @@ use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
 use sealrun_protocol::job::{Blob, Part, Payload};
 use sealrun_worker::blobs::{
-    BlobEvent::{Full, Kept, Lost, Mirrored, Outgrown, Short, Unpacked},
+    BlobEvent::{Full, Kept, Lost, Mirrored, Outgrown, Short, Strays, Unpacked},
     Call, Unpack,
 };
 use sealrun_worker::machine::OutputDisk;
@@ -464,6 +464,25 @@ async fn an_upload_resumes_after_both_sides_restart() {
     }));
     assert_eq!(world.event().await, Unpacked { job: JOB, result: Ok(()) });
     assert!(fs::read(world.path("inputs/reads/reads")).unwrap() == noise(40 * MIB));
+}
+
+#[tokio::test]
+async fn the_mirrors_keep_a_parked_upload_until_it_is_dropped_as_a_stray() {
+    let mut world = World::new();
+    let (blob, worker) = (spool(&world, MIB), world.worker.address());
+    world.store.call(Call::Expect(JOB, blob.clone()));
+    within(world.client().upload(&blob, &world.path("spool"), worker, |_| {})).await.unwrap();
+    assert_eq!(world.event().await, Kept(INPUTS));
+    world.store.call(Call::Park(blob.id));
+    // By the end of another blob, the mirrors have had every order about the first.
+    world.packed(8 * MIB).await;
+    let event = world.event().await;
+    while event != Kept(RESULT) && world.event().await != Kept(RESULT) {}
+    assert!(world.holders(&blob).len() >= 2, "they were dropped without a commit");
+    assert_eq!(event, Strays(vec![blob.id]));
+    world.store.call(Call::DropStrays(vec![blob.id]));
+    until(|| world.holders(&blob).is_empty()).await;
+    assert!(world.copy(None, &blob).exists());
 }
 
 #[tokio::test]

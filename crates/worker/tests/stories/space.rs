@@ -35,14 +35,20 @@ fn with_inputs(bench: &mut Bench, id: u8, megabytes: u64) -> Signed {
 fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
     let last = bench.effects.iter().rev().find_map(|effect| match effect {
         Effect::Blobs(Call::Expect(job, blob)) if blob.id.0[0] == id => Some(Some(*job)),
-        Effect::Blobs(Call::Park(blob)) | Effect::Forget(blob) if blob.0[0] == id => Some(None),
+        Effect::Blobs(Call::Park(blob) | Call::Evict(blob)) | Effect::Forget(blob)
+            if blob.0[0] == id =>
+        {
+            Some(None)
+        }
         _ => None,
     });
     last.flatten()
 }
 
 fn is_forgotten(bench: &Bench, id: u8) -> bool {
-    bench.effects.iter().any(|effect| matches!(effect, Effect::Forget(blob) if blob.0[0] == id))
+    bench.effects.iter().any(|effect| {
+        matches!(effect, Effect::Forget(blob) | Effect::Blobs(Call::Evict(blob)) if blob.0[0] == id)
+    })
 }
 
 fn reason(bench: &mut Bench, message: ClientMessage) -> String {
@@ -135,6 +141,46 @@ fn an_upload_waits_for_a_run_whose_size_nobody_knows() {
     );
     bench.finish(run);
     assert!(running_upload(&bench, 1).is_some() && !is_forgotten(&bench, 1));
+}
+
+/// The blob store has said so just before it was told to stop.
+#[test]
+fn a_paused_upload_is_not_accepted_on_an_earlier_word() {
+    let mut bench = with_disk(1000, "");
+    let request = with_inputs(&mut bench, 1, 300);
+    let job = bench.submit(OWNER, &request);
+    let run = bench.keyed("sequence", "FC1");
+    let run = bench.submit(OWNER, &run);
+    assert_eq!(running_upload(&bench, 1), None);
+    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    assert_eq!(bench.verdict(job), None);
+    bench.finish(run);
+    assert_eq!(running_upload(&bench, 1), Some(job));
+    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+}
+
+/// It may have been cloned, and the other copy may have accepted a job with those inputs.
+#[test]
+fn a_worker_that_cannot_commit_has_no_parked_upload_dropped() {
+    let (mut bench, blob) = (with_disk(1000, ""), BlobId([1; 16]));
+    let is_dropped = |bench: &Bench| {
+        let drops =
+            |it: &Effect| matches!(it, Effect::Forget(_) | Effect::Blobs(Call::DropStrays(_)));
+        bench.effects.iter().any(drops)
+    };
+    bench.start(OWNER, "echo");
+    bench.relay_swallows = true;
+    tell(&mut bench, BlobEvent::Parked(blob, 100 * MB));
+    leave_free(&bench, 0);
+    bench.pass(Duration::from_secs(10));
+    assert!(is_forgotten(&bench, 1));
+    leave_free(&bench, 100);
+    tell(&mut bench, BlobEvent::Strays(vec![blob]));
+    assert!(!is_dropped(&bench));
+    bench.relay_swallows = false;
+    bench.pass(Duration::from_secs(30));
+    assert!(is_dropped(&bench));
 }
 
 #[test]

@@ -79,6 +79,10 @@ impl World {
                 self.checker.note_forgotten(blob, self.now);
                 Call::Forget(blob)
             }
+            Effect::Blobs(Call::Evict(blob)) => {
+                self.checker.note_forgotten(blob, self.now);
+                Call::Evict(blob)
+            }
             Effect::Blobs(Call::SetLabsOwn(_)) if self.access.orders_no_fetches => return Ok(()),
             Effect::Blobs(call) => call,
             effect => return self.operate_on_output(copy, effect),

@@ -46,8 +46,11 @@ pub enum Call {
     GiveBack(JobId, BlobId),
     /// Finds a job's files in a result's listing. Answer: `Listed`.
     List(JobId, Payload, Box<Pick>),
-    /// Stops an upload. The mirrors drop their copies, and this disk keeps its own.
+    /// Stops an upload. This disk keeps its copy, and the mirrors keep theirs until `DropStrays`.
+    /// Answer: `Strays`.
     Park(BlobId),
+    /// Likewise, but deletes this disk's copy.
+    Evict(BlobId),
     /// The audiences that may download the blob, from this disk and from the mirrors. The first is
     /// that of the job's own user, and must be there.
     SetReaders(BlobId, Vec<Address>),
@@ -63,7 +66,7 @@ pub enum Call {
     /// A keyed result awaits its user. Unless it is delivered soon, every member gets a copy.
     Uncollected(BlobId),
     Delivered(BlobId),
-    /// Deletes a blob, here and on the mirrors.
+    /// Deletes a blob, here and on the mirrors. It must follow a commit that shows nobody needs it.
     Forget(BlobId),
     /// Forgets each blob on this disk that is neither one of these nor named in an earlier call.
     Sweep(HashSet<BlobId>),
@@ -148,7 +151,9 @@ impl Call {
             Self::Keep(_, blob) | Self::Expect(_, blob) => Some(blob.id),
             Self::Unpack(unpack) => unpack.payload.blob().map(|blob| blob.id),
             Self::Borrow(borrow) => Some(borrow.copy),
-            Self::Forget(id) | Self::Park(id) | Self::GiveBack(_, id) => Some(*id),
+            Self::Forget(id) | Self::Park(id) | Self::Evict(id) | Self::GiveBack(_, id) => {
+                Some(*id)
+            }
             _ => None,
         }
     }

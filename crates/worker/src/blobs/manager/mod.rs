@@ -291,6 +291,7 @@ impl Manager {
                 }
             }
             Call::Park(id) => self.park(id),
+            Call::Evict(id) => self.evict(id),
             Call::SetReaders(id, readers) => {
                 let readers = Readers::new(&readers).expect("a job has a user");
                 self.readers.insert(id, readers.clone());
@@ -424,19 +425,35 @@ impl Manager {
         }
     }
 
+    /// Another copy of the worker may have accepted a job with these inputs, which only a commit rules out.
     fn park(&mut self, id: BlobId) {
+        self.stop(id);
+        self.emit(BlobEvent::Strays(vec![id]));
+    }
+
+    fn evict(&mut self, id: BlobId) {
+        self.park(id);
+        self.delete_here(id);
+    }
+
+    fn forget(&mut self, id: BlobId) {
+        self.stop(id);
+        self.replicator.forget(id, self.now);
+        self.delete_here(id);
+    }
+
+    fn stop(&mut self, id: BlobId) {
         self.settle(id);
         self.stop_filling(id);
         self.returning.remove(&id);
-        self.replicator.forget(id, self.now);
+        self.replicator.untrack(id);
         if let Some(entry) = self.entries.get_mut(&id) {
             (entry.parked, entry.upload, entry.is_new_result) = (true, false, false);
             entry.waiting.clear();
         }
     }
 
-    fn forget(&mut self, id: BlobId) {
-        self.park(id);
+    fn delete_here(&mut self, id: BlobId) {
         self.readers.remove(&id);
         self.upkeep.uncollected.remove(&id);
         for unpack in self.entries.remove(&id).into_iter().flat_map(|entry| entry.unpacks) {

@@ -145,7 +145,7 @@ impl Manager {
             Err(Error::Mismatch(_)) if self.entries[&id].upload => {
                 tracing::warn!(blob = %id, "a blob does not match its signed hashes");
                 self.give_up(id);
-                self.forget(id);
+                self.evict(id);
             }
             Err(error) => {
                 tracing::warn!(blob = %id, %error, "cannot store a blob yet");

@@ -74,6 +74,10 @@ pub fn behind_inputs(result: Room, inputs: u64) -> Room {
     result.max(Room { disk: 0, mirrors: inputs })
 }
 
+fn evict(blob: BlobId) -> Effect {
+    Effect::Blobs(Call::Evict(blob))
+}
+
 impl Uploads {
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
@@ -203,7 +207,7 @@ impl Uploads {
             excess -= usize::from(is_excess);
             is_excess || tick >= *since + Duration::from_millis(RETENTION_MS)
         });
-        effects.extend(old.map(|(blob, _)| Effect::Forget(blob)));
+        effects.extend(old.map(|(blob, _)| evict(blob)));
         self.changed = true;
     }
 
@@ -214,7 +218,7 @@ impl Uploads {
         }
         for open in self.open.iter_mut().filter(|open| !open.running && open.received > 0) {
             open.received = 0;
-            effects.push_back(Effect::Forget(open.upload.blob.id));
+            effects.push_back(evict(open.upload.blob.id));
         }
     }
 
@@ -223,7 +227,7 @@ impl Uploads {
     }
 
     pub fn drop_parked(&mut self, effects: &mut Effects) {
-        effects.extend(mem::take(&mut self.parked).into_keys().map(Effect::Forget));
+        effects.extend(mem::take(&mut self.parked).into_keys().map(evict));
     }
 
     /// Runs the uploads that fit in `left`, oldest first, and pauses the others. They leave room for
