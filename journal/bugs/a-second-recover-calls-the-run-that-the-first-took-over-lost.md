@@ -13,6 +13,7 @@
 
 **Cost.** None.
 
-**Still open,** with no script: the output goes if the first folder is deleted before any worker has run. Nothing names it if the first recovery is stopped between the move and its record.
+That left the output in a folder that could be renamed or deleted, so a recovery now
+[empties nothing](a-second-recover-in-the-place-of-a-renamed-first-calls-a-run-lost.md).
 
 **Test.** `testing/regressions/runner/a-second-recover-calls-the-run-that-the-first-took-over-lost.py`.

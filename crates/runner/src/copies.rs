@@ -22,6 +22,8 @@ pub enum Mode {
     Move,
     /// The former folder stays as it is. Adoption fetches what its shims have yet to finish.
     Copy,
+    /// Likewise, but no shim works there, so files need only a second name. A start then moves it.
+    Link,
 }
 
 /// Each call can be repeated after an error.
@@ -109,7 +111,8 @@ impl Transfer<'_> {
             }
         }
         let draft = self.to.incoming(&to);
-        let copied = copy(from, &draft, &to).inspect_err(|_| _ = os::remove_tree(&draft));
+        let copied =
+            copy(from, &draft, &to, self.mode).inspect_err(|_| _ = os::remove_tree(&draft));
         copied.map(|is_whole| self.remove_original(from, is_whole))
     }
 
@@ -172,12 +175,12 @@ pub fn have_same_bytes(one: &Path, other: &Path) -> io::Result<bool> {
 }
 
 /// Returns whether all of it could be read.
-fn copy(from: &Path, draft: &Path, to: &Path) -> io::Result<bool> {
+fn copy(from: &Path, draft: &Path, to: &Path, mode: Mode) -> io::Result<bool> {
     let Some(found) = if_present(from.symlink_metadata())? else { return Ok(false) };
     os::remove_tree(draft)?;
     draft.parent().map_or(Ok(()), folders::make_dir)?;
     let is_whole = if found.is_dir() {
-        let is_whole = os::copy_readable(from, draft)?;
+        let is_whole = os::copy_readable(from, draft, mode == Mode::Link)?;
         os::sync_tree(draft).map(|()| is_whole)?
     } else if found.is_file() && if_present(fs::copy(from, draft))?.is_some() {
         fs::File::open(draft)?.sync_all().map(|()| true)?

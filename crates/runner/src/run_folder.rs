@@ -69,6 +69,11 @@ fn taken_along(last: &Path, dir: &Path) -> io::Result<Option<PathBuf>> {
 /// Chooses the run folder for a worker that is starting in `dir`, and brings into it what its former
 /// ones hold. After an error nothing is lost, and another call carries on.
 pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
+    prepare(dir, worker, Mode::Move)
+}
+
+/// It takes in the way of `abandoned` from the run folders that no other worker's folder has.
+fn prepare(dir: &Path, worker: Address, abandoned: Mode) -> io::Result<PathBuf> {
     let dir = &dir.canonicalize()?;
     let (last, inside) = (named_by(dir)?, dir.join(INSIDE));
     let explain = |error: io::Error| {
@@ -109,7 +114,7 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
         let leaves_kept = last == inside && is_mounted_apart(&chosen, dir)?;
         import(&last, &chosen, mode, leaves_kept).map_err(explain)?;
     }
-    bring_unnamed(dir, &chosen, worker, !exists)?;
+    bring_unnamed(dir, &chosen, worker, !exists, abandoned)?;
     // Output can then be set aside with no new inode.
     let _ = folders::make_dir(&Folders::at(chosen.clone()).left());
     if chosen != last {
@@ -120,23 +125,19 @@ pub fn prepare_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
 }
 
 /// Likewise for a worker that is being rebuilt. Its folder is often moved or given to another account
-/// next, so nothing new is made beside it.
+/// next, so nothing new is made beside it. It may as well be deleted, so former run folders keep what
+/// they hold until a start.
 pub fn recover_run_folder(dir: &Path, worker: Address) -> io::Result<PathBuf> {
     let (inside, dir) = (dir.join(INSIDE), &dir.canonicalize()?);
     match name_beside(dir, worker).and_then(|it| marker(&it)) {
-        Ok(Some(_)) => prepare_run_folder(dir, worker),
+        Ok(Some(_)) => prepare(dir, worker, Mode::Link),
         _ => {
-            bring_unnamed(dir, &inside, worker, true)?;
+            bring_unnamed(dir, &inside, worker, true, Mode::Link)?;
             // If anything was brought here, this tells another recovery whose it is.
             let _ = write_marker(&inside, dir, worker);
             Ok(inside)
         }
     }
-}
-
-/// Whether all that `former` held is now in `present`, and only there.
-pub fn has_replaced_run_folder(former: &Path, present: &Path) -> bool {
-    has_brought(present, former) && answers(former) && matches!(marker(former), Ok(None))
 }
 
 /// The journal says that the worker in `dir` last ran its jobs in `former`. Returns whether that is
@@ -193,7 +194,13 @@ fn has_brought(to: &Path, from: &Path) -> bool {
 
 /// A restore can make a worker lose track of a run folder, which then lies beside it under a former
 /// name. One in which shims work is left to adoption, which also needs its name in case they leave first.
-fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::Result<()> {
+fn bring_unnamed(
+    dir: &Path,
+    to: &Path,
+    worker: Address,
+    may_copy: bool,
+    abandoned: Mode,
+) -> io::Result<()> {
     for found in found_beside(dir, worker)? {
         let mode = mode_for(&found, dir)?;
         let may_copy =
@@ -205,6 +212,7 @@ fn bring_unnamed(dir: &Path, to: &Path, worker: Address, may_copy: bool) -> io::
                 Folders::at(to.into()).note(NAMES, found.as_os_str().as_bytes());
             }
         } else if may_copy || mode == Mode::Move {
+            let mode = if mode == Mode::Move { abandoned } else { mode };
             import(&found, to, mode, false).map_err(|error| {
                 io::Error::other(format!("{}, or move it away", cannot_take(&found, error)))
             })?;

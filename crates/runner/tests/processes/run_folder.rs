@@ -1,11 +1,13 @@
 //! Jobs run beside the worker's folder, and their output follows that folder wherever it goes.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use sealrun_protocol::Address;
 use sealrun_runner::{
-    End, Remarks, SupervisorId, kill_tasks_in, prepare_run_folder, run_folder_of, shims_in,
+    End, Remarks, SupervisorId, kill_tasks_in, prepare_run_folder, recover_run_folder,
+    run_folder_of, shims_in,
 };
 
 use crate::handover::{adopt, shell};
@@ -19,6 +21,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
     crate::trials![
         no_restore_move_or_copy_of_the_workers_folder_harms_a_running_job,
         output_that_is_owed_follows_the_workers_folder,
+        a_recovery_takes_no_room_and_leaves_the_output_until_a_start,
         a_job_that_runs_inside_the_workers_folder_stays_there,
         an_interrupted_jobs_files_leave_the_workers_folder_with_the_rest,
         a_folder_of_somebody_elses_is_left_alone,
@@ -92,6 +95,27 @@ fn output_that_is_owed_follows_the_workers_folder() {
         assert_eq!(run_folder(top.path(), name), top.path().join(format!("{name}.jobs")));
         assert_eq!(top.path().join("worker.jobs").exists(), top.path().join("worker").exists());
     }
+}
+
+fn a_recovery_takes_no_room_and_leaves_the_output_until_a_start() {
+    let lab = rig::new_lab();
+    let (top, former) = (lab.path(), lab.path().join("worker.jobs"));
+    let first = abandon(start(top, "worker"));
+    finish(top, &former);
+    shell(top, "rm -r worker; mkdir wrong");
+    recover_run_folder(&top.join("wrong"), WORKER).unwrap();
+    shell(top, "rm -r wrong; mkdir right");
+    let recovered = recover_run_folder(&top.join("right"), WORKER).unwrap();
+    let data = |folder: &Path| {
+        let found = fs::metadata(folder.join(format!("jobs/{}/out/data", job(1)))).unwrap();
+        (found.ino(), found.nlink())
+    };
+    assert_eq!(data(&recovered), data(&former));
+
+    expect_whole(&start(top, "right"), first, "recovered");
+    assert!(!former.exists() && !recovered.exists());
+    assert_eq!(data(&run_folder(top, "right")).1, 1);
+    assert_eq!(fs::read_dir(top.join("right.jobs/left")).unwrap().count(), 0);
 }
 
 fn a_job_that_runs_inside_the_workers_folder_stays_there() {

@@ -3,7 +3,7 @@
 use super::{Event, Restart, Shell};
 use crate::setup;
 use anyhow::{Context, Result, ensure};
-use sealrun_runner::{has_replaced_run_folder, learn_of_run_folder};
+use sealrun_runner::learn_of_run_folder;
 use sealrun_storage::on_thread;
 use std::{
     fs::File,
@@ -54,16 +54,11 @@ impl Shell {
                 .with_context(|| format!("cannot take over {former}, which may hold jobs' output; move it away to go without it"))?;
             ensure!(!is_news, Restart);
         }
-        if !self.is_recovery {
-            self.launcher.files().note_serving();
-        } else if !self
-            .worker
-            .run_folder()
-            .is_some_and(|it| has_replaced_run_folder(it.as_ref(), present))
-        {
-            // The former folder may belong to the account that makes the first start.
+        // The former folder still has its output, and may belong to the account that makes the first start.
+        if self.is_recovery {
             return Ok(());
         }
+        self.launcher.files().note_serving();
         Ok(self.worker.set_run_folder(&present.to_string_lossy())?)
     }
 
