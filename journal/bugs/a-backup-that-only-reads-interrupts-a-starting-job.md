@@ -14,7 +14,10 @@ that it watches was renamed, whatever their times suggest. It only ever overrule
 
 **Cost.** One of the account's fanotify groups for each worker. As inotify does, it misses a rename by another client of a share.
 
-**Still open,** with no script: where fanotify is refused, as to ordinary accounts before Linux 5.13, for a folder that the account cannot list,
-and in shims that have lived through a true rename.
+**Without fanotify,** as for ordinary accounts before Linux 5.13, in containers and on some file systems, the alarm remained. There the shims now share one inotify
+instance in the same way. An account that has only used up its groups gets none, since that many workers would take every instance.
 
-**Test.** `testing/regressions/limits/a-backup-that-only-reads-interrupts-a-starting-job.py`.
+**Still open,** with no script: beyond those groups, for a folder that the account cannot list, and in shims that have lived through a true rename.
+
+**Tests.** `testing/regressions/limits/a-backup-that-only-reads-interrupts-a-starting-job.py` and
+`testing/regressions/runner/a-backup-interrupts-a-starting-job-without-fanotify.py`.
