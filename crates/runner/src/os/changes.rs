@@ -1,4 +1,5 @@
-//! The changes to the files of a tree, as inotify(7) reports them. Folders that it cannot watch are polled.
+//! The changes to the files of a tree, as inotify(7) reports them. Folders that it cannot watch are polled,
+//! and so are the others, once, after it has lost events.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -8,6 +9,7 @@ use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
@@ -26,6 +28,9 @@ const CHANGES: [(ReadFlags, Change); 5] = [
     (ReadFlags::DELETE.union(ReadFlags::MOVED_FROM), Change::Removed),
 ];
 
+/// Its watch, what happened, and to which name.
+type Event = (i32, ReadFlags, Option<PathBuf>);
+
 /// Paths start at the tree's parent, which is watched too, since the tree may be made again.
 pub struct TreeWatch {
     events: Option<OwnedFd>,
@@ -34,8 +39,14 @@ pub struct TreeWatch {
     name: PathBuf,
     /// By their watches, whose numbers rise.
     folders: BTreeMap<i32, PathBuf>,
+    /// Read from the kernel, and yet to be handled.
+    unhandled: Vec<Event>,
     changes: Vec<(PathBuf, Change)>,
-    /// `None` while it cannot tell, since a folder above is not watched.
+    /// Every event from before this time has been handled, or made up for by a pass.
+    whole_until: Duration,
+    /// Until the next pass, which then takes in the watched folders too.
+    has_gap: bool,
+    /// `None` while it cannot tell, since a folder above is not watched, or events were lost.
     has_moved: Option<bool>,
 }
 
@@ -48,7 +59,10 @@ impl TreeWatch {
             parent: parent.into(),
             name: name.into(),
             folders: BTreeMap::new(),
+            unhandled: Vec::new(),
             changes: Vec::new(),
+            whole_until: Duration::ZERO,
+            has_gap: false,
             has_moved: None,
         }
     }
@@ -71,7 +85,7 @@ impl TreeWatch {
 
     pub fn begin(&mut self) {
         self.add_folder(PathBuf::new());
-        self.scan();
+        self.add_tree(&self.name.clone());
     }
 
     /// Whether a folder above it had been renamed when the changes were last taken.
@@ -79,21 +93,35 @@ impl TreeWatch {
         self.has_moved
     }
 
-    /// Finds every file and folder anew.
-    pub fn scan(&mut self) {
-        self.add_tree(&self.name.clone());
-    }
-
     /// The next changes include those of polled folders, however long that takes.
     pub fn hurry(&mut self) {
         self.polling.hurry();
     }
 
-    /// Returns those since the last call, or `None` if the kernel had no room for them all.
-    pub fn take_changes(&mut self) -> Option<Vec<(PathBuf, Change)>> {
-        let mut is_whole = true;
-        for (watch, flags, name) in self.read_events() {
-            is_whole &= !flags.contains(ReadFlags::QUEUE_OVERFLOW);
+    /// Returns those since the last call, and whether the kernel had room for them all. `now` is the
+    /// disk's time, since 1970.
+    pub fn take_changes(&mut self, now: Duration) -> (Vec<(PathBuf, Change)>, bool) {
+        self.read_events();
+        let has_read_all = self.unhandled.len() < MAX_EVENTS;
+        self.handle_events();
+        let is_whole = !self.has_gap;
+        if self.has_gap {
+            // Those that are left would mislead, and the next pass finds their files.
+            self.changes.clear();
+            self.has_moved = self.has_moved.filter(|&it| it);
+        }
+        if self.polling.is_due() {
+            self.poll(now);
+        }
+        if has_read_all && !self.has_gap {
+            self.whole_until = now;
+        }
+        (mem::take(&mut self.changes), is_whole)
+    }
+
+    fn handle_events(&mut self) {
+        for (watch, flags, name) in mem::take(&mut self.unhandled) {
+            self.has_gap |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
             if flags.contains(ReadFlags::MOVE_SELF) {
                 self.has_moved = Some(true);
             } else if flags.contains(ReadFlags::IGNORED) {
@@ -111,7 +139,19 @@ impl TreeWatch {
                 _ => {}
             }
         }
-        for (path, is_folder) in self.polling.poll(&self.parent) {
+    }
+
+    fn poll(&mut self, now: Duration) {
+        let mut watched = Vec::new();
+        if mem::take(&mut self.has_gap) {
+            // Any of them may have been made again.
+            mem::take(&mut self.folders).into_values().for_each(|it| self.add_folder(it));
+            watched.extend(self.folders.values().cloned());
+        }
+        watched.iter().for_each(|it| self.polling.add_since(it.clone(), self.whole_until));
+        let found = self.polling.poll(&self.parent, now);
+        watched.iter().for_each(|it| self.polling.remove(it));
+        for (path, is_folder) in found {
             if !path.starts_with(&self.name) {
                 continue;
             } else if !is_folder {
@@ -120,20 +160,22 @@ impl TreeWatch {
                 self.add_tree(&path);
             }
         }
-        Some(mem::take(&mut self.changes)).filter(|_| is_whole)
     }
 
-    fn read_events(&self) -> Vec<(i32, ReadFlags, Option<PathBuf>)> {
-        let Some(events) = &self.events else { return Vec::new() };
+    fn read_events(&mut self) {
+        let Some(events) = &self.events else { return };
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let (mut reader, mut all) = (inotify::Reader::new(events, &mut buffer), Vec::new());
+        let (mut reader, all) = (inotify::Reader::new(events, &mut buffer), &mut self.unhandled);
         while (all.len() < MAX_EVENTS || !reader.is_buffer_empty())
             && let Ok(event) = reader.next()
         {
             let name = event.file_name().map(|it| OsStr::from_bytes(it.to_bytes()).into());
-            all.push((event.wd(), event.events(), name));
+            if !event.events().contains(ReadFlags::IGNORED)
+                || self.folders.contains_key(&event.wd())
+            {
+                all.push((event.wd(), event.events(), name));
+            }
         }
-        all
     }
 
     /// A folder may be gone again, or closed to its owner.
@@ -168,6 +210,8 @@ impl TreeWatch {
                 let _ = inotify::remove_watch(events, oldest);
                 self.polling.add(path);
             }
+            // Each removal is an event, so a large tree would fill the queue by itself.
+            self.read_events();
         }
     }
 

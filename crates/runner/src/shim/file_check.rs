@@ -17,7 +17,6 @@ pub struct FileCheck {
     workspace: PathBuf,
     watch: TreeWatch,
     rewinds: Rewinds,
-    has_gap: bool,
 }
 
 impl FileCheck {
@@ -43,7 +42,7 @@ impl FileCheck {
     }
 
     fn with(watch: TreeWatch, workspace: PathBuf, began: SystemTime) -> Self {
-        Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)), has_gap: false }
+        Self { workspace, watch, rewinds: Rewinds::new(since_1970(began)) }
     }
 
     /// Until then it sees only moves.
@@ -62,15 +61,9 @@ impl FileCheck {
 
     /// Returns a file that has gone back. `now` is by the disk's clock.
     pub fn look(&mut self, now: SystemTime) -> Option<PathBuf> {
-        let Some(changes) = self.watch.take_changes() else {
+        let (changes, is_whole) = self.watch.take_changes(since_1970(now));
+        if !is_whole {
             self.rewinds.handle_gap();
-            self.has_gap = true;
-            return None;
-        };
-        // Only once the rush is over, since the tree may be very large.
-        if std::mem::take(&mut self.has_gap) {
-            self.watch.scan();
-            return None;
         }
         let state_of = |path: &Path| state_of(&self.workspace.join(path));
         self.rewinds.handle_look(changes, since_1970(now), state_of)

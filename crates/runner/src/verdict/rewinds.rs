@@ -85,6 +85,8 @@ struct History {
     last_state: Option<FileState>,
     /// The longest state of the latest draft.
     peak: Option<FileState>,
+    /// The earliest time of its dated versions that were not empty.
+    filled_at: Option<Duration>,
     /// The most bytes that it was ever seen to have.
     longest: u64,
     /// The latest change, and the time of the look that brought it.
@@ -193,9 +195,10 @@ impl Rewinds {
         false
     }
 
-    /// Some changes were lost, so any file may be in the middle of a copy.
+    /// Changes since the last look were lost. Each file that had any must next come as polled.
     pub fn handle_gap(&mut self) {
-        self.recent.values_mut().chain(self.older.values_mut()).for_each(|it| it.handle_gap());
+        let all = self.recent.values_mut().chain(self.older.values_mut());
+        all.filter(|it| !it.is_polled).for_each(|it| it.handle_gap(self.looked_at));
     }
 
     fn history(&mut self, path: &Path) -> &mut History {
@@ -208,13 +211,15 @@ impl Rewinds {
 }
 
 impl History {
-    fn handle_gap(&mut self) {
-        (self.draft, self.last_change, self.is_seen) = (None, None, false);
+    /// A file that was not at rest may have been an unfinished copy, whose end nobody saw.
+    fn handle_gap(&mut self, last_look: Duration) {
+        let is_closed = self.draft.as_ref().is_none_or(|it| it.is_closed);
+        self.last_change.take_if(|(_, at)| !is_closed || *at >= last_look);
     }
 
     fn handle_change(&mut self, change: Change, period: &RangeInclusive<Duration>) {
-        if mem::replace(&mut self.is_polled, change == Change::Polled) != self.is_polled {
-            self.handle_gap();
+        if mem::replace(&mut self.is_polled, change == Change::Polled) && !self.is_polled {
+            self.handle_gap(*period.start());
         }
         let ended_version = self.version_ended_by(change, *period.start());
         if let Some(time) = ended_version.filter(|it| *it > self.outdated_before) {
@@ -237,7 +242,11 @@ impl History {
         match change {
             // With no close to end it, a draft counts as a version only if the file gets shorter.
             Change::Written | Change::Polled => {
-                self.peak.take_if(|_| self.draft.as_ref().is_none_or(|it| it.is_closed));
+                if change == Change::Written {
+                    self.peak.take_if(|_| self.draft.as_ref().is_none_or(|it| it.is_closed));
+                } else if self.draft.is_none() {
+                    self.peak = self.last_state.filter(|it| !it.is_dated());
+                }
                 self.draft = Some(Draft { written_after: *period.start(), is_closed: false });
                 self.is_written = true;
                 self.add_period(period.clone());
@@ -300,6 +309,9 @@ impl History {
         let is_dated = state.is_dated();
         self.longest = self.longest.max(bytes);
         self.draft.take_if(|_| is_dated);
+        if is_dated && bytes > 0 && self.filled_at.is_none_or(|it| modified < it) {
+            self.filled_at = Some(modified);
+        }
         (self.is_seen, self.has_seen_bytes) = (true, true);
         if self.draft.is_some() && self.peak.is_none_or(|peak| peak.bytes <= bytes) {
             self.peak = Some(state);
@@ -316,7 +328,9 @@ impl History {
         let is_same = born == last.born && (!self.is_polled || state.inode == last.inode);
         let is_copy = if is_same { self.is_written } else { state.is_copy() };
         // No copy ends shorter than it was on the way, so that was a version, closed or not.
-        let cut = self.peak.filter(|peak| (1..peak.bytes).contains(&bytes));
+        // But a copy that is being replaced is empty for a moment, and still has its time.
+        let is_settled = bytes > 0 || self.filled_at.is_none_or(|it| modified < it);
+        let cut = self.peak.filter(|peak| bytes < peak.bytes && is_settled);
         let newest = self.outdated_before.max(cut.map(|it| it.modified).unwrap_or_default());
         let latest = state.latest();
         let is_as_long = self.newest_bytes.map_or(bytes > self.most_bytes, |it| it == bytes);

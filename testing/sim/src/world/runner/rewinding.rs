@@ -11,7 +11,7 @@ const STEP: Duration = Duration::from_millis(30);
 const SOURCE_TIME: Duration = STEP;
 
 #[derive(Clone, Copy)]
-#[cfg_attr(not(test), expect(dead_code, reason = "only the test deletes a file"))]
+#[cfg_attr(not(test), expect(dead_code, reason = "only the tests take some steps"))]
 pub enum Step {
     Write,
     Date,
@@ -22,6 +22,10 @@ pub enum Step {
     /// A second passes.
     Wait,
     DateFolder,
+    /// The changes since the last look are lost, and a pass finds the file if it had any.
+    Overflow,
+    Grow,
+    Shrink,
 }
 
 use Step::*;
@@ -53,6 +57,17 @@ fn rewound(steps: &[Step]) -> Option<PathBuf> {
             Remove => ((FILE, Change::Removed), file, dated(folder, now)),
             Create => ((FILE, Change::Added), dated(file, now), dated(folder, now)),
             DateFolder => ((FOLDER, Change::Dated), file, dated(folder, SOURCE_TIME)),
+            Grow | Shrink => {
+                let bytes = if matches!(step, Grow) { file.bytes + 1 } else { file.bytes - 1 };
+                ((FILE, Change::Written), FileState { bytes, ..dated(file, now) }, folder)
+            }
+            Overflow => {
+                rewinds.handle_gap();
+                if std::mem::take(&mut changes).is_empty() {
+                    continue;
+                }
+                ((FILE, Change::Polled), file, folder)
+            }
             Wait => {
                 now += Duration::from_secs(1);
                 continue;
@@ -86,6 +101,24 @@ fn a_deleted_file_may_come_back_alone_and_as_its_newest_version() {
 }
 
 #[test]
+fn a_watch_that_has_lost_events_still_judges() {
+    let (first, later): (&[_], &[_]) = (&[Write, Close, Look, Look], &[Grow, Close, Look, Look]);
+    let (gap, back): (&[_], &[_]) = (&[Overflow, Look], &[Shrink, Date, Close]);
+    for (case, steps) in [
+        ("before the restore", [first, later, gap, back, &[Look]]),
+        ("in the later version", [first, &[Grow, Close], gap, back, &[Look]]),
+        ("in the restore", [first, later, back, gap, &[]]),
+        ("before one that is no shorter", [first, later, gap, &[Write, Date, Close], &[Look]]),
+    ] {
+        assert_eq!(rewound(&steps.concat()), Some(FILE.into()), "a gap {case}");
+    }
+    for at in 0..REPEATED_COPY.len() {
+        let (before, after) = REPEATED_COPY.split_at(at);
+        assert_eq!(rewound(&[before, gap, after].concat()), None, "a gap at step {at}");
+    }
+}
+
+#[test]
 fn a_polled_file_goes_back_only_if_it_gets_shorter() {
     // Each look finds that change and length, and the time of that look or else of the first.
     let is_rewound = |looks: &[(Change, u64, bool)]| {
@@ -101,6 +134,10 @@ fn a_polled_file_goes_back_only_if_it_gets_shorter() {
     let (first, back) = ((Change::Polled, 5, false), (Change::Polled, 5, true));
     assert!(is_rewound(&[first, (Change::Polled, 9, false), back]));
     assert!(!is_rewound(&[first, (Change::Polled, 3, false), (Change::Polled, 5, false), back]));
+    let (empty, emptied) = ((Change::Polled, 0, false), (Change::Polled, 0, true));
+    assert!(is_rewound(&[empty, (Change::Polled, 9, false), emptied]));
+    // A third copy is just cutting the second off.
+    assert!(!is_rewound(&[first, back, (Change::Polled, 3, false), emptied]));
     // The end of a copy was missed, and its folder was made again under a watch.
     let unfinished = (Change::Polled, 3, false);
     assert!(!is_rewound(&[
