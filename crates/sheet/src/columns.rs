@@ -3,12 +3,9 @@
 use std::str::FromStr;
 
 use clap::Args;
-use sealrun_protocol::job_key::{BadKey, is_rounded};
+use sealrun_protocol::job_key::{BadKey, MISSING, is_rounded};
 
 use super::{Problem, Row, is_comment};
-
-/// What R, pandas, JavaScript and databases write for an empty cell.
-const MISSING: [&str; 9] = ["NA", "N/A", "<NA>", "NaN", "NaT", "NULL", "None", "\\N", "undefined"];
 
 #[derive(Args, Default)]
 pub struct Columns {
