@@ -22,8 +22,20 @@ unless every spent lookalike has also ended without starting.
 Guesses cannot reach every padding, so a ledger also files a reagent's key under its form without zeros, unless that form's guesses are sure to
 find it. The usual `FC000123` needs no such entry. Refusing keys with more zeros was rejected, since a sequencer's run IDs have them.
 
+## The bare form in a fleet
+A coordinator has one hash for each key, so it could only guess. A key that a ledger files under its bare form is now claimed under that too.
+
+- **The coordinator adds the second claim.** Rejected on paper. It sees a key's text in a hold, but a free and an upload have only a hash, so it
+  would have to store which name belongs to which, and an older coordinator would do nothing.
+- **The worker sends both.** Chosen. Nothing changes on the wire. The ledger's index already says which keys come to a bare form, so the rule that
+  frees a key in doubt also keeps a bare form that a twin needs.
+
+[A model](../testing/model/src/fleet/twins.rs) has two paddings on two workers, with cancels, a census and `fleet free`. It fails if the bare form is not
+claimed, is only held and never spent, is freed with either twin, is left out of uploads, or is never in doubt. Holding alone looked enough, until
+an administrator freed the bare form and was told that it had not started.
+
 ## What it does not cover
-- Between a fleet's workers, and for keys that earlier releases dropped: more than 24 zeros before a number within other text, more than 8 around
+- For keys that earlier releases dropped, or that were spent without `require_key`: more than 24 zeros before a number within other text, more than 8 around
   several numbers, or zeros of several that are not all among the last three.
 - `40000`, after an earlier release spent `40.000`.
 

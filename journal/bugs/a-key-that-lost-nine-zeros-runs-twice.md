@@ -10,4 +10,4 @@
 - **Tests.** `limits/a-key-that-lost-nine-zeros-runs-twice.py`.
 - **A second round.** `A1-2` still ran after `A00001-000002`. A ledger now files such a key under its form without zeros too, which costs one more hash
   in memory and in the journal. The script has a case for it. `a_key_with_many_zeros_bars_its_lookalikes_after_its_job_is_dropped` is its story.
-  [A fleet's other workers](a-key-that-lost-many-zeros-runs-on-a-second-worker.md) still only guess.
+  [A fleet's other workers](a-key-that-lost-many-zeros-runs-on-a-second-worker.md) only guessed until a later fix.

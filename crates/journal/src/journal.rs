@@ -160,6 +160,11 @@ impl<D: Disk> Journal<D> {
         self.log.was_behind()
     }
 
+    /// Whether it [was behind](Self::was_behind) because this disk is new, damaged or old.
+    pub fn went_back(&self) -> bool {
+        self.log.went_back()
+    }
+
     /// While set, an entry is synced here before it is sent, so no power cut leaves this disk behind.
     pub fn sync_first(&mut self, syncs_first: bool) {
         self.log.syncs_first = syncs_first;

@@ -19,6 +19,7 @@ def leave(rig):
     config = rig.dir / "seq/worker.toml"
     config.write_text(re.sub(r"(?m)^fleet = .*", "", config.read_text()))
     rig.cli("worker", "reload", "--dir", rig.dir / "seq")
+    rig.cli("worker", "resume", "--dir", rig.dir / "seq")
 
 
 def case_it_is_awaited_when_it_joins_again():

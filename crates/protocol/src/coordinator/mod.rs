@@ -4,9 +4,11 @@
 
 mod line;
 mod names;
+mod tasks;
 
 pub use line::Line;
 pub use names::{Family, Namer};
+pub use tasks::{Dispute, MAX_TASKS, TaskTag};
 
 use crate::{
     Address, KeyName,
@@ -90,6 +92,9 @@ pub struct Batch {
     /// Of the worker's roster, which shows whether it lacks a change of key or an order.
     #[n(9)]
     pub version: Option<u64>,
+    /// All of its tasks, in order. They count once the coordinator has its keys, so no unfinished upload has them.
+    #[n(10)]
+    pub tasks: Option<Vec<TaskTag>>,
 }
 
 /// A worker in the sender's roster.
@@ -174,6 +179,12 @@ pub struct Done {
     /// It reads a batch's deadline and version, and an upload's gap. An earlier release refuses a call with any.
     #[n(6)]
     pub reads_checks: Option<bool>,
+    /// Likewise for a batch's tasks.
+    #[n(7)]
+    pub reads_tasks: Option<bool>,
+    /// Set if it has recorded the batch's tasks, and nothing delays it. No keyed job of these may start.
+    #[n(8)]
+    pub disputes: Option<Vec<Dispute>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,7 +1,10 @@
 //! Which worker hosts a fleet's coordinator. Only an administrator's edit says so.
 
 use super::{Edit, EditError, Fact, FactId, Kind, Party, Roster};
-use crate::{Address, coordinator::Round};
+use crate::{
+    Address,
+    coordinator::{Round, TaskTag},
+};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
 
@@ -194,6 +197,15 @@ impl Edit {
                 self.insert(waiver);
             }
         }
+        Ok(())
+    }
+
+    /// Lets this worker's task go on without `require_key`, for good, although others' have it.
+    pub fn excuse_task(&mut self, worker: &str, task: &str) -> Result<(), EditError> {
+        let live = self.named(Kind::Worker, worker).find(|(_, it)| it.is_live());
+        let (_, entry) = live.ok_or_else(|| EditError::Unknown("worker", worker.into()))?;
+        let address = entry.address().ok_or_else(|| EditError::NotJoined(worker.into()))?;
+        self.free(address, vec![TaskTag::new(task, false).name()]);
         Ok(())
     }
 

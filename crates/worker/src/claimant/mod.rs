@@ -4,16 +4,19 @@
 //! journalled as *in doubt* before it is asked for, and again when its job ends unstarted. A key in
 //! doubt that no job has is freed, which also cleans up after a crash.
 
+mod forms;
 mod wait;
 
+pub use forms::families;
 pub use wait::Wait;
 
 use crate::coordinator::View;
+use forms::Forms;
 use sealrun_protocol::{
     Address, Identity, JobId, Rng, backoff,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Family, Line, MAX_KEYS, MAX_NAMES, Question,
-        Round, Ruling, Upload,
+        Answer, Batch, Call, Claim, Delay, Done, Family, Line, MAX_NAMES, Question, Round, Ruling,
+        TaskTag, Upload,
     },
     fleet::FactId,
     route::{LinkCommand, LinkEvent},
@@ -48,6 +51,8 @@ pub struct Claimant {
     round: Option<Round>,
     /// See [`Done::reads_checks`].
     reads_checks: bool,
+    /// See [`Done::reads_tasks`].
+    reads_tasks: bool,
     delay: Option<Delay>,
     delays: u32,
     ask_at: Duration,
@@ -67,6 +72,12 @@ pub struct Claimant {
     /// The coordinator has all that the ledger has, and waits for the owner's word on its gap.
     is_upload_doubted: bool,
     emptiness: Emptiness,
+    /// The worker's, in order. `None` for a fleet that it has left.
+    tasks: Option<Vec<TaskTag>>,
+    /// This coordinator has yet to answer about them.
+    owes_tasks: bool,
+    /// Each with a worker that differs.
+    disputes: BTreeMap<TaskTag, Address>,
     /// Each with the end of its lifetime.
     rulings: BTreeMap<JobId, (Ruling, Duration)>,
     events: VecDeque<Event>,
@@ -85,6 +96,8 @@ enum Emptiness {
 struct Flight {
     number: u64,
     batch: Batch,
+    holds: Forms,
+    spends: Forms,
     /// Of its spends.
     jobs: Vec<JobId>,
     /// `None` while it waits for the commit.
@@ -102,6 +115,8 @@ pub enum Event {
     Spend(JobId, Ruling),
     /// For these tasks.
     Uploaded(Vec<String>),
+    /// No other worker differs on these tasks.
+    Agreed(BTreeSet<TaskTag>),
     UploadWanted,
     RosterWanted,
 }
@@ -115,7 +130,7 @@ pub struct Draft {
 }
 
 /// What a worker's jobs have done with the thing that a key names.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Usage {
     /// The ledger has no such job, perhaps because the journal has gone back.
     Unknown,
@@ -130,6 +145,7 @@ pub trait Ledger {
 
     /// Every key, the oldest last.
     fn keys(&self) -> Vec<Family>;
+    /// That of a bare form covers the padded keys that come to it.
     fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
     /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
@@ -149,6 +165,7 @@ impl Claimant {
             is_turn_unproven: false,
             round: None,
             reads_checks: false,
+            reads_tasks: false,
             delay: None,
             delays: 0,
             ask_at: Duration::ZERO,
@@ -162,6 +179,9 @@ impl Claimant {
             upload: None,
             is_upload_doubted: false,
             emptiness: Emptiness::Unasked,
+            tasks: None,
+            owes_tasks: false,
+            disputes: BTreeMap::new(),
             rulings: BTreeMap::new(),
             events: VecDeque::new(),
             rng,
@@ -178,7 +198,8 @@ impl Claimant {
             self.put_back(flight);
         }
         self.rulings.clear();
-        (self.is_upload_doubted, self.reads_checks) = (false, false);
+        (self.is_upload_doubted, self.reads_checks, self.reads_tasks) = (false, false, false);
+        self.owes_tasks = self.tasks.is_some();
         (self.round, self.upload, self.delay) = (None, None, None);
         let remote = next.filter(|(_, host)| *host != self.identity.address());
         self.line = remote.map(|(_, host)| Line::new(self.identity.clone(), host, self.rng.fork()));
@@ -190,6 +211,14 @@ impl Claimant {
             (self.upload_for, self.upload) = (tasks.cloned(), None);
             self.ask_soon();
         }
+    }
+
+    pub fn set_tasks(&mut self, tasks: BTreeSet<TaskTag>) {
+        (self.tasks, self.owes_tasks) = (Some(Vec::from_iter(tasks)), true);
+    }
+
+    pub fn disputed_by(&self, task: TaskTag) -> Option<Address> {
+        self.disputes.get(&task).copied()
     }
 
     pub fn ask_soon(&mut self) {
@@ -308,7 +337,9 @@ impl Claimant {
         self.events.extend((self.delay == Some(Delay::Roster)).then_some(Event::RosterWanted));
         (self.ask_at, self.delays) = match self.delay {
             Some(_) => (now + backoff(FIRST_PAUSE, self.delays, LONGEST_PAUSE), self.delays + 1),
-            None => (now + IDLE_INTERVAL, 0),
+            None if self.disputes.is_empty() => (now + IDLE_INTERVAL, 0),
+            // Nobody tells it when the other worker has been put right.
+            None => (now + LONGEST_PAUSE, 0),
         };
     }
 
@@ -343,24 +374,39 @@ impl Claimant {
         if self.emptiness == Emptiness::Due {
             self.emptiness = Emptiness::Asked;
         }
-        let mut jobs = Vec::new();
+        let (mut holds, mut spends, mut jobs) = (Forms::default(), Forms::default(), Vec::new());
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() && self.round.is_some() {
-            batch.holds = self.holds.drain(..self.holds.len().min(MAX_KEYS)).collect();
-            for key in batch.holds.extract_if(.., |key| self.withdrawn.remove(&Family::of(key))) {
-                // An earlier batch may have got it unheard.
-                self.doubts.insert(Family::of(&key));
+            while Forms::has_room(&batch.holds)
+                && let Some(key) = self.holds.pop_front()
+            {
+                match self.withdrawn.remove(&Family::of(&key)) {
+                    // An earlier batch may have got it unheard.
+                    true => self.doubts.extend(families(&key)),
+                    false => holds.push(key, &mut batch.holds),
+                }
             }
-            // The key of a job that has ended may have been freed, and must stay so.
-            let spends =
-                self.spends.extract_if(.., |_, _| true).filter(|it| ledger.is_unfinished(it.0));
-            (jobs, batch.spends) = spends.take(MAX_KEYS).unzip();
+            while Forms::has_room(&batch.spends)
+                && let Some((job, key)) = self.spends.pop_first()
+            {
+                // The key of a job that has ended may have been freed, and must stay so.
+                if ledger.is_unfinished(job) {
+                    spends.push(key, &mut batch.spends);
+                    jobs.push(job);
+                }
+            }
+        }
+        // A task that has gained `require_key` counts as before, until its earlier keys are in.
+        let is_last_part = batch.upload.as_ref().is_some_and(|it| it.workers.is_some());
+        if self.reads_tasks && (self.upload_for.is_none() || is_last_part) {
+            batch.tasks.clone_from(&self.tasks);
         }
         let (number, doubts) =
             (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
-        self.flight = Some(Flight { number, batch, jobs, sent_at: None, read_at: None });
+        self.flight =
+            Some(Flight { number, batch, holds, spends, jobs, sent_at: None, read_at: None });
         Ok(Some(Draft { number, doubts, needs_entry: mem::take(&mut self.is_turn_unproven) }))
     }
 
@@ -381,6 +427,7 @@ impl Claimant {
             && self.holds.is_empty()
             && self.spends.is_empty()
             && self.upload_for.is_none()
+            && !self.owes_tasks
             && !matches!(self.emptiness, Emptiness::Due | Emptiness::Asked);
         let at = if is_idle || self.delay.is_some() { self.ask_at } else { Duration::ZERO };
         (self.coordinator.is_some() && self.flight.is_none()).then_some(at)
@@ -413,6 +460,7 @@ impl Claimant {
     fn handle_done(&mut self, mut flight: Flight, done: Done, now: Duration) -> Option<Delay> {
         (self.turn, self.round) = (done.next_turn, Some(done.round));
         self.reads_checks = done.reads_checks.is_some();
+        self.handle_disputes(flight.batch.tasks.take(), &done);
         if self.emptiness == Emptiness::Asked && flight.batch.upload.is_none() {
             self.emptiness = Emptiness::Known(done.is_empty.is_some());
         }
@@ -431,26 +479,54 @@ impl Claimant {
             return None;
         }
         self.events.extend((!done.has_upload).then_some(Event::UploadWanted));
-        if done.rulings.len() != flight.batch.holds.len() + flight.jobs.len() {
+        if done.rulings.len() != flight.batch.holds.len() + flight.batch.spends.len() {
             self.put_back(flight);
             return done.delay;
         }
         let until = flight.sent_at.unwrap_or_default() + RULING_LIFETIME;
         let (of_holds, of_spends) = done.rulings.split_at(flight.batch.holds.len());
-        for (key, &ruling) in flight.batch.holds.iter().zip(of_holds) {
-            self.events.push_back(Event::Hold(Family::of(key), ruling));
+        let own = self.identity.address();
+        for (key, ruling) in flight.holds.rulings(own, of_holds) {
+            self.events.push_back(Event::Hold(Family::of(&key), ruling));
+            // The next batch frees it, unless a job has been accepted by then.
+            self.doubts.extend(forms::bare(&key).map(|it| Family::of(&it)));
         }
         self.rulings.retain(|_, (_, until)| now < *until);
-        for (job, &ruling) in flight.jobs.into_iter().zip(of_spends) {
+        for (job, (_, ruling)) in flight.jobs.into_iter().zip(flight.spends.rulings(own, of_spends))
+        {
             self.rulings.extend((!self.looks.remove(&job)).then_some((job, (ruling, until))));
             self.events.push_back(Event::Spend(job, ruling));
         }
         done.delay
     }
 
-    fn put_back(&mut self, Flight { batch, jobs, .. }: Flight) {
+    fn handle_disputes(&mut self, asked: Option<Vec<TaskTag>>, done: &Done) {
+        self.reads_tasks = done.reads_tasks.is_some();
+        let (asked, disputes) = match (asked, &done.disputes) {
+            (Some(asked), Some(disputes)) => (asked, &disputes[..]),
+            // Reagents go on while a fleet is upgraded.
+            _ if !self.reads_tasks
+                && let Some(all) = &self.tasks =>
+            {
+                (all.clone(), &[][..])
+            }
+            _ => return,
+        };
+        let each = disputes.iter().flat_map(|it| it.tasks.iter().map(|&task| (task, it.worker)));
+        let disputes = BTreeMap::from_iter(each);
+        if self.owes_tasks || disputes != self.disputes {
+            // A spend that was granted during a dispute has not met the other worker's keys.
+            self.rulings.clear();
+            self.owes_tasks = self.tasks.as_ref() != Some(&asked);
+            let agreed = asked.into_iter().filter(|it| !disputes.contains_key(it));
+            self.events.push_back(Event::Agreed(agreed.collect()));
+            self.disputes = disputes;
+        }
+    }
+
+    fn put_back(&mut self, Flight { batch, holds, spends, jobs, .. }: Flight) {
         self.doubts.extend(batch.frees.into_iter().map(|(key, _)| key));
-        batch.holds.into_iter().rev().for_each(|key| self.holds.push_front(key));
-        self.spends.extend(jobs.into_iter().zip(batch.spends));
+        holds.into_keys().rev().for_each(|key| self.holds.push_front(key));
+        self.spends.extend(jobs.into_iter().zip(spends.into_keys()));
     }
 }

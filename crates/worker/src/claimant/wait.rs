@@ -25,6 +25,23 @@ pub enum Wait {
          have ended this job's user"
     )]
     Entries,
+    #[error(
+        "the fleet's coordinator {host}, to say whether another worker's task {task:?} has require_key. \
+         That worker must be running, but only once"
+    )]
+    Task { task: String, host: String },
+    #[error(
+        "the worker {other}, whose task {task:?} lacks require_key, and so may have run this key. Its \
+         owner should add that, and run `sealrun worker reload`. If it consumes nothing there, or that \
+         worker is gone, an administrator can run `sealrun fleet coordinator --without {other}/{task}`"
+    )]
+    Unmarked { task: String, other: String },
+    #[error(
+        "the worker's owner, since its task {task:?} lacks the require_key that it has on {other}, which \
+         may have run this key. Add that, and run `sealrun worker reload`. If it consumes nothing here, \
+         an administrator can run `sealrun fleet coordinator --without {own}/{task}`"
+    )]
+    Marked { task: String, other: String, own: String },
     /// Every reagent's job meets this for a moment.
     #[error("the fleet's coordinator {0}")]
     Answer(String),

@@ -7,7 +7,7 @@ use super::{
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, KeyName,
-    coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round, Uploader},
+    coordinator::{Claim, Claims, Enrolment, MAX_NAMES, Round, TaskTag, Uploader},
     fleet::{FactId, Loss, Party},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +79,8 @@ pub struct Book {
     claims: Table,
     /// The others are spent.
     held: BTreeSet<(u32, KeyName)>,
+    /// The claims that stand for tasks, by each worker's place.
+    tasks: BTreeMap<u32, BTreeSet<TaskTag>>,
     workers: Vec<Address>,
     places: BTreeMap<Address, u32>,
 }
@@ -112,6 +114,9 @@ impl Book {
                         Claim::Spent => self.held.remove(&(place, name)),
                     };
                     self.claims.insert((name, place));
+                    if let Some(task) = TaskTag::named(name) {
+                        self.tasks.entry(place).or_default().insert(task);
+                    }
                 }
             }
             Record::Free(worker, names) => {
@@ -119,10 +124,13 @@ impl Book {
                 for &name in names {
                     self.claims.remove((name, place));
                     self.held.remove(&(place, name));
+                    if let Some(task) = TaskTag::named(name) {
+                        self.tasks.entry(place).or_default().remove(&task);
+                    }
                 }
             }
             Record::Used(ticket) => _ = self.used_tickets.insert(*ticket),
-            Record::Clear => (self.claims, self.held) = Default::default(),
+            Record::Clear => (self.claims, self.held, self.tasks) = Default::default(),
         }
     }
 
@@ -150,8 +158,14 @@ impl Book {
         self.claims.rows_of(name).into_iter().map(|row| self.read(row))
     }
 
+    /// Whether it has no key.
     pub fn is_empty(&self) -> bool {
-        self.claims.is_empty()
+        self.claims.names().all(|name| TaskTag::named(name).is_some())
+    }
+
+    /// In order.
+    pub fn tasks_of(&self, worker: Address) -> impl Iterator<Item = TaskTag> {
+        self.places.get(&worker).and_then(|it| self.tasks.get(it)).into_iter().flatten().copied()
     }
 
     pub fn held_by(&self, worker: Address) -> impl Iterator<Item = KeyName> {

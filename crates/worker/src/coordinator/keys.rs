@@ -4,6 +4,7 @@ use super::{Book, Office, Record, View};
 use sealrun_protocol::{
     Address, KeyName,
     coordinator::{Batch, Claim, Claims, Family, Holder, Ruling, Upload},
+    job_key,
 };
 use std::collections::BTreeSet;
 
@@ -96,7 +97,16 @@ impl Judge<'_> {
     }
 }
 
-pub fn holders(names: Vec<KeyName>, book: &Book, view: &View) -> impl Iterator<Item = Holder> {
+/// The claims to a key, and those to its bare form that the same workers have made beside them.
+pub fn to_free(key: &str, book: &Book, view: &View) -> impl Iterator<Item = Holder> {
+    let own = Vec::from_iter(holders(view.namer.names(key), book, view));
+    let bare = job_key::filed_under(key).map(|it| view.namer.name(Family::of(&it)));
+    let mut more = Vec::from_iter(holders(Vec::from_iter(bare), book, view));
+    more.retain(|it| own.iter().any(|first| first.worker == it.worker));
+    own.into_iter().chain(more)
+}
+
+fn holders(names: Vec<KeyName>, book: &Book, view: &View) -> impl Iterator<Item = Holder> {
     names.into_iter().flat_map(move |name| {
         book.claims_to(name).map(move |(worker, claim)| {
             let is_freed = view.freed.contains(&(worker, name));

@@ -8,6 +8,7 @@ mod import;
 mod keys;
 mod office;
 mod table;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -20,8 +21,8 @@ use office::Takeover;
 use sealrun_protocol::{
     Address, Identity, KeyName, Rng,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, Question,
-        Status, UNREAD_APPOINTMENT,
+        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, MAX_TASKS,
+        Question, Status, UNREAD_APPOINTMENT,
     },
     fleet::Origin,
     limits::MAX_NAME_BYTES,
@@ -99,9 +100,7 @@ impl Coordinator {
                     true => it,
                     false => Holder { claim: Claim::Spent, ..it },
                 };
-                let of = |key: &String| {
-                    keys::holders(view.namer.names(key), book, view).map(at_most).collect()
-                };
+                let of = |key: &String| keys::to_free(key, book, view).map(at_most).collect();
                 Reply::binding(Vec::new(), Answer::Holders(keys.iter().map(of).collect()))
             }
             _ => Reply::not_now(Delay::Roster),
@@ -151,8 +150,8 @@ impl Coordinator {
         let (records, done) = decide(worker, batch, office, cx, self.rng.u64());
         self.turns.insert(worker, done.next_turn);
         self.answered.insert(worker, (number, done.clone()));
-        let is_binding =
-            !(batch.frees.is_empty() && batch.upload.is_none() && done.rulings.is_empty());
+        let is_idle = batch.frees.is_empty() && batch.upload.is_none() && done.rulings.is_empty();
+        let is_binding = !(is_idle && records.is_empty());
         Reply { records, is_binding, answer: Answer::Done(done) }
     }
 }
@@ -172,6 +171,12 @@ fn decide(
     let lacks_news = batch.version.is_some_and(|it| it < view.needed_version);
     let is_behind = is_member && (batch.restrictions < view.restrictions || lacks_news);
     let delay = is_behind.then_some(Delay::Roster).or_else(|| cx.delay(office));
+    let tasks = batch.tasks.as_ref().filter(|_| has_upload && cx.has_room);
+    if let Some(tasks) = tasks.filter(|_| is_member) {
+        judge.records.extend(tasks::records(worker, tasks, book));
+    }
+    let disputes =
+        tasks.filter(|_| delay.is_none()).map(|it| tasks::disputes(worker, it, book, view));
     let mut rulings = Vec::new();
     if has_upload && delay.is_none() {
         // From now on, a new ticket is no reason to wait.
@@ -182,8 +187,18 @@ fn decide(
     }
     let is_idle = batch.upload.is_none() && rulings.is_empty();
     let is_empty = (is_idle && has_upload && delay.is_none() && book.is_empty()).then_some(true);
-    let (round, reads_checks) = (office.round, Some(true));
-    (judge.records, Done { next_turn, round, has_upload, delay, rulings, is_empty, reads_checks })
+    let done = Done {
+        next_turn,
+        round: office.round,
+        has_upload,
+        delay,
+        rulings,
+        is_empty,
+        reads_checks: Some(true),
+        reads_tasks: Some(true),
+        disputes,
+    };
+    (judge.records, done)
 }
 
 /// This host has given no key since its roster showed the next appointment.
@@ -216,9 +231,10 @@ fn is_within_limits(question: &Question) -> bool {
         keys.len() <= MAX_KEYS && keys.iter().all(|it| it.len() <= MAX_NAME_BYTES)
     };
     match question {
-        Question::Keys(Batch { frees, upload, holds, spends, .. }) => {
+        Question::Keys(Batch { frees, upload, holds, spends, tasks, .. }) => {
             let uploaded = upload.as_ref().map_or(0, |it| it.keys.len() + it.unstarted.len());
-            frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends)
+            let tasks_fit = tasks.as_ref().is_none_or(|it| it.len() <= MAX_TASKS);
+            frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends) && tasks_fit
         }
         Question::Holders(keys) => fit(keys),
         Question::Fetch(_) | Question::Status | Question::Log(_) => true,

@@ -31,8 +31,9 @@ impl Table {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.lists.iter().all(Vec::is_empty)
+    /// In no order, and perhaps more than once.
+    pub fn names(&self) -> impl Iterator<Item = KeyName> {
+        self.lists.iter().flatten().map(|row| row.0)
     }
 
     /// In order.

@@ -131,7 +131,7 @@ impl<D: Disk> Worker<D> {
                 .is_none_or(|it| it.phase.is_final() && it.last_seq <= committed)
         };
         while self.supervision.doubted.pop_if(is_over).is_some() {}
-        if self.supervision.doubted.is_empty() && self.journal.was_behind() {
+        if self.supervision.doubted.is_empty() && self.journal.was_behind() && !self.owes_census() {
             self.journal.forget_behind()?;
         }
         Ok(())

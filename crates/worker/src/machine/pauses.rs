@@ -111,6 +111,15 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
+    pub(super) fn pause_for_leaving(&mut self, task: String) -> Result {
+        // Any pause that it replaces may be for a run that somebody has yet to look at.
+        let earlier = self.state.pauses.iter().find(|it| it.task.as_ref() == Some(&task));
+        let job = earlier.and_then(|it| it.job);
+        let pause = Pause { left_fleet: Some(true), ..self.new_pause(Some(task), job) };
+        tracing::warn!("reagents wait for {}", reason(&pause));
+        self.record_pause(pause)
+    }
+
     pub(super) fn pause_scope(&self, task: &str) -> Option<PauseScope> {
         self.config.tasks.get(task)?.pause_on_interrupt
     }
@@ -130,7 +139,14 @@ impl<D: Disk> Worker<D> {
 
     fn new_pause(&mut self, task: Option<String>, job: Option<JobId>) -> Pause {
         let id = format!("{:016x}", u64::from_be_bytes(self.rng.bytes()));
-        Pause { id, task, job, since_ms: self.state.clock.time_ms(), after_gap: None }
+        Pause {
+            id,
+            task,
+            job,
+            since_ms: self.state.clock.time_ms(),
+            after_gap: None,
+            left_fleet: None,
+        }
     }
 }
 
@@ -141,6 +157,13 @@ pub fn reason(pause: &Pause) -> String {
             "the worker's owner, since its journal may have lost spent keys and revocations. Check \
              the grants, and cancel any job that has run, or whose key has, here or on a copy of \
              this worker, or whose cancel was left on a mirror that is lost. Then run `sealrun worker resume {}`",
+            pause.id
+        );
+    }
+    if let Some(task) = pause.task.as_ref().filter(|_| pause.left_fleet.is_some()) {
+        return format!(
+            "the worker's owner, since it has left its fleet, and cannot tell which keys of the task \
+             {task:?} have run there. Cancel any job whose key has, and then run `sealrun worker resume {}`",
             pause.id
         );
     }

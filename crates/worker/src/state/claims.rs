@@ -2,9 +2,12 @@
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, JobId, KeyProof, coordinator::Family, mailbox::MailboxKey, signed::Signed,
+    Address, JobId, KeyProof,
+    coordinator::{Family, TaskTag},
+    mailbox::MailboxKey,
+    signed::Signed,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -23,6 +26,9 @@ pub enum Record {
     /// `None` once it has been decided.
     #[n(4)]
     LeftCancel(#[n(0)] JobId, #[n(1)] Option<Box<LeftCancel>>),
+    /// The worker's fleet, and the tasks that its coordinator knows to run keys unasked.
+    #[n(5)]
+    Agreed(#[n(0)] Option<(Address, BTreeSet<TaskTag>)>),
 }
 
 /// A cancel that was left on the mirrors, and waits for the coordinator. New mirrors will not have it.
@@ -43,6 +49,7 @@ pub type Scope = (Address, Vec<String>);
 pub struct Saved {
     pub doubts: BTreeMap<Family, Option<Address>>,
     pub uploaded: Option<Scope>,
+    pub agreed: Option<(Address, BTreeSet<TaskTag>)>,
     pub rivals: BTreeMap<JobId, Address>,
     pub left_cancels: BTreeMap<JobId, Box<LeftCancel>>,
 }
@@ -58,6 +65,7 @@ impl Saved {
             Record::Doubt(key, fleet) => drop(self.doubts.insert(*key, *fleet)),
             Record::Settled(key) => drop(self.doubts.remove(key)),
             Record::Uploaded(scope) => self.uploaded.clone_from(scope),
+            Record::Agreed(tasks) => self.agreed.clone_from(tasks),
             Record::Rival(job, worker) => drop(self.rivals.insert(*job, *worker)),
             Record::LeftCancel(job, Some(it)) => drop(self.left_cancels.insert(*job, it.clone())),
             Record::LeftCancel(job, None) => drop(self.left_cancels.remove(job)),

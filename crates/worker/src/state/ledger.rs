@@ -134,6 +134,12 @@ impl Ledger {
         self.keys.iter().chain(refolded).map(|(id, &(home, scope))| (id.family(), home, scope))
     }
 
+    /// Every entry that is filed under an unpadded form, with that form.
+    pub fn bare_forms(&self) -> impl Iterator<Item = (Family, KeyHome, Option<KeyScope>)> {
+        let entries = self.padded.iter().filter_map(|(bare, id)| Some((*bare, self.keys.get(id)?)));
+        entries.map(|(bare, &(home, scope))| (bare, home, scope))
+    }
+
     /// Every user's entries with this hash.
     pub fn of_family(&self, family: Family) -> Vec<Match> {
         let mut id = KeyId([0; 40]);

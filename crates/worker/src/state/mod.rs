@@ -130,6 +130,7 @@ pub enum Subject {
     Fleet(crate::fleet::Subject),
     Doubt(Family),
     Uploaded,
+    Agreed,
     Rival(JobId),
     LeftCancel(JobId),
     Coordinator(Address, crate::coordinator::Subject),
@@ -284,6 +285,9 @@ impl State {
             Subject::LeftCancel(job) => {
                 let cancel = self.claims.left_cancels.get(&job)?.clone();
                 Some(Record::Claims(claims::Record::LeftCancel(job, Some(cancel))))
+            }
+            Subject::Agreed => {
+                Some(Record::Claims(claims::Record::Agreed(self.claims.agreed.clone())))
             }
             Subject::Uploaded => {
                 Some(Record::Claims(claims::Record::Uploaded(self.claims.uploaded.clone())))
@@ -526,6 +530,7 @@ impl Subject {
             Record::Fleet(record) => Some(Self::Fleet(record.subject())),
             Record::Claims(claims::Record::Doubt(key, _)) => Some(Self::Doubt(*key)),
             Record::Claims(claims::Record::Uploaded(..)) => Some(Self::Uploaded),
+            Record::Claims(claims::Record::Agreed(_)) => Some(Self::Agreed),
             Record::Claims(claims::Record::Rival(job, _)) => Some(Self::Rival(*job)),
             Record::Claims(claims::Record::LeftCancel(job, Some(_))) => {
                 Some(Self::LeftCancel(*job))

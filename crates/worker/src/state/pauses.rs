@@ -24,6 +24,9 @@ pub struct Pause {
     /// The journal may have lost spent keys, so it covers every job that has one.
     #[n(4)]
     pub after_gap: Option<Gap>,
+    /// The worker has left the fleet that knew this task's keys. Never `Some(false)`.
+    #[n(6)]
+    pub left_fleet: Option<bool>,
 }
 
 impl Pause {

@@ -52,7 +52,11 @@ impl Admin<'_> {
         };
         let mut rows = Vec::new();
         for (key, holders) in keys.iter().zip(&after) {
-            rows.extend(holders.iter().filter(is_meant).map(|it| self.report_freed(key, it)));
+            // A worker may have several forms of a key, and the one that may have run counts.
+            let mut meant = Vec::from_iter(holders.iter().filter(is_meant));
+            meant.sort_by_key(|it| (it.worker, !may_have_run(it)));
+            meant.dedup_by_key(|it| it.worker);
+            rows.extend(meant.into_iter().map(|it| self.report_freed(key, it)));
         }
         output::note("a home that sent such a key there needs --again to send it elsewhere");
         if self.format == output::Format::Json {
@@ -122,7 +126,7 @@ impl Admin<'_> {
     fn report_freed(&self, key: &str, holder: &Holder) -> Value {
         let known = self.fleet.roster().name_of(Kind::Worker, holder.worker);
         let worker = known.map_or_else(|| holder.worker.to_string(), Into::into);
-        let may_have_run = holder.claim == Claim::Spent || !holder.is_freed;
+        let may_have_run = may_have_run(holder);
         output::note(text::line(&match may_have_run {
             true => format!(
                 "freed {key:?}. It may have run on {worker}, and may yet if that worker is running \
@@ -132,4 +136,8 @@ impl Admin<'_> {
         }));
         json!({ "key": key, "worker": worker, "may_have_run": may_have_run })
     }
+}
+
+fn may_have_run(holder: &Holder) -> bool {
+    holder.claim == Claim::Spent || !holder.is_freed
 }

@@ -22,8 +22,13 @@ impl Admin<'_> {
             Some(worker) => self.appoint(worker, recover, wait).await?,
             None => self.fleet.repair().await?,
         }
-        if !without.is_empty() {
-            self.waive(&without).await?;
+        let is_task = |name: &String| name.split_once('/').is_some_and(|it| it.1 != "ticket");
+        let (tasks, workers): (Vec<_>, Vec<_>) = without.iter().cloned().partition(is_task);
+        for (worker, task) in tasks.iter().filter_map(|name| name.split_once('/')) {
+            self.excuse(worker, task).await?;
+        }
+        if !workers.is_empty() {
+            self.waive(&workers).await?;
         }
         let has_changed = worker.is_some() || !without.is_empty();
         let patience = wait.or(has_changed.then_some(BRIEFLY)).unwrap_or_default();
@@ -170,6 +175,16 @@ impl Admin<'_> {
         let workers = Vec::from_iter(workers.filter_map(|(_, worker)| worker.address()));
         self.client.confirm_roster(&mut self.fleet, &workers, None).await?;
         self.note_coordinator(worker);
+        Ok(())
+    }
+
+    async fn excuse(&mut self, worker: &str, task: &str) -> Result<()> {
+        self.edit(|edit| edit.excuse_task(worker, task)).await?;
+        self.tell_coordinator().await?;
+        output::note(text::line(&format!(
+            "from now on the fleet takes the task {task:?} of {worker} for one that consumes nothing, \
+             while it lacks require_key. A key that it runs can run again on other workers"
+        )));
         Ok(())
     }
 

@@ -55,6 +55,21 @@ impl<D: Disk> Worker<D> {
         fleets.into_iter().try_for_each(|fleet| self.record(gap(fleet)))
     }
 
+    /// A disk that went back has only the mirrors' word for its book, and the workers know better.
+    pub(super) fn doubt_books_if_rebuilt(&mut self) -> Result {
+        if self.claims.is_some() && self.journal.went_back() {
+            self.doubt_books()?;
+            self.claims().owes_census = true;
+            self.after_commit(Step::Claims(Due::Census));
+        }
+        Ok(())
+    }
+
+    /// Until then the journal must remember that its disk went back.
+    pub(in crate::machine) fn owes_census(&self) -> bool {
+        self.claims.as_ref().is_some_and(|it| it.owes_census)
+    }
+
     pub(super) fn answer_own_call(&mut self, call: &Call) -> Result {
         if let Some(answer) = self.coordinate(self.identity.address(), call)? {
             self.after_commit(Step::Claims(Due::Answer(call.number, answer.into())));

@@ -7,6 +7,7 @@ mod hosting;
 mod parked;
 mod parting;
 mod requests;
+mod tasks;
 
 pub use parting::Partings;
 pub use requests::Ruling;
@@ -14,7 +15,7 @@ pub use requests::Ruling;
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
 use crate::{
     Config,
-    claimant::{Claimant, Draft, Event, Ledger, Usage, Wait},
+    claimant::{Claimant, Draft, Event, Ledger, Usage, Wait, families},
     coordinator::{Coordinator, View},
     state::{Phase, claims, ledger::KeyHome, record::Record},
 };
@@ -27,7 +28,12 @@ use sealrun_protocol::{
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
-use std::{cmp::Reverse, collections::BTreeSet, mem, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 const REMOVED: &str = "the worker was removed from its fleet, which therefore gives it no key. Its \
                        owner can take `fleet` out of worker.toml";
@@ -45,7 +51,11 @@ pub struct Claims {
     commands: Vec<commands::Open>,
     /// Outcomes that send a reagent elsewhere, and so wait until its key is free.
     withheld: BTreeSet<(Family, JobId)>,
-    withheld_jobs: BTreeSet<JobId>,
+    /// Each with the forms of its key that have yet to be freed.
+    withheld_jobs: BTreeMap<JobId, BTreeSet<Family>>,
+    tags: tasks::Tags,
+    /// This disk went back, and the record that this needs a census is not yet committed.
+    owes_census: bool,
 }
 
 /// What waits for a commit.
@@ -53,6 +63,7 @@ pub enum Due {
     Batch(u64),
     /// Of this worker's own coordinator.
     Answer(u64, Box<Answer>),
+    Census,
 }
 
 impl Claims {
@@ -65,6 +76,7 @@ impl Claims {
         match due {
             Due::Batch(number) => self.claimant.handle_committed(number, now),
             Due::Answer(number, answer) => self.claimant.handle_answer(number, *answer, now),
+            Due::Census => self.owes_census = false,
         }
     }
 
@@ -96,7 +108,7 @@ impl Claims {
 
     fn withhold(&mut self, key: Family, job: JobId) {
         self.withheld.insert((key, job));
-        self.withheld_jobs.insert(job);
+        self.withheld_jobs.entry(job).or_default().insert(key);
     }
 }
 
@@ -107,11 +119,13 @@ impl<D: Disk> Worker<D> {
         if self.claims.as_ref().map(|claims| claims.fleet) != fleet {
             let new = fleet.map(|fleet| self.new_claims(fleet)).transpose()?;
             if let Some(old) = mem::replace(&mut self.claims, new.map(Box::new)) {
-                old.withheld_jobs.into_iter().for_each(|it| self.publish_outcome(it));
+                old.withheld_jobs.into_keys().for_each(|it| self.publish_outcome(it));
                 self.effects.extend(old.commands.into_iter().map(commands::Open::overtaken));
             }
             self.follow_roster();
+            self.doubt_books_if_rebuilt()?;
         }
+        self.follow_tasks()?;
         // Keys may now be spent that the last upload did not cover, even if these settings come back.
         if self.has_uploaded_keys() { Ok(()) } else { self.forget_upload() }
     }
@@ -127,7 +141,7 @@ impl<D: Disk> Worker<D> {
         claims.claimant.follow(unread.or(appointed));
         if is_left_out {
             mem::take(&mut claims.withheld_jobs)
-                .into_iter()
+                .into_keys()
                 .for_each(|it| self.publish_outcome(it));
         }
     }
@@ -197,20 +211,21 @@ impl<D: Disk> Worker<D> {
         if self.config.fleet.is_none() || self.state.jobs[&job].key_scope.is_none() {
             return Ok(());
         }
-        let Some(key) = self.shared_family(job)? else { return Ok(()) };
-        self.doubt(key)?;
         let is_left_out = self.is_left_out();
-        if let Some(claims) = &mut self.claims {
-            claims.claimant.settle(key);
-            if !is_left_out {
-                claims.withhold(key, job);
+        for key in self.claimed_forms(job)? {
+            self.doubt(key)?;
+            if let Some(claims) = &mut self.claims {
+                claims.claimant.settle(key);
+                if !is_left_out {
+                    claims.withhold(key, job);
+                }
             }
         }
         Ok(())
     }
 
     pub(super) fn is_withheld(&self, job: &JobId) -> bool {
-        self.claims.as_ref().is_some_and(|claims| claims.withheld_jobs.contains(job))
+        self.claims.as_ref().is_some_and(|claims| claims.withheld_jobs.contains_key(job))
     }
 
     /// Why the worker should not take these settings yet, if they leave its fleet.
@@ -246,16 +261,31 @@ impl<D: Disk> Worker<D> {
             return Ok(Some(LEFT));
         }
         let is_claimed = self.claims.is_some() && self.consumes(job);
-        let key = if is_claimed { self.shared_family(job)? } else { None };
-        let Some((key, claims)) = key.zip(self.claims.as_ref()) else { return Ok(None) };
+        let keys = if is_claimed { self.claimed_forms(job)? } else { Vec::new() };
+        let Some(claims) = self.claims.as_ref().filter(|_| !keys.is_empty()) else {
+            return Ok(None);
+        };
         let own = self.identity.address();
-        let is_freed = |view: &View| view.freed.contains(&(own, view.namer.name(key)));
+        let is_freed =
+            |view: &View| keys.iter().any(|&key| view.freed.contains(&(own, view.namer.name(key))));
         Ok(match claims.claimant.ruling(job, self.now.tick) {
             _ if self.is_left_out() => Some(REMOVED),
             Some(coordinator::Ruling::Removed) => Some(REMOVED),
             Some(coordinator::Ruling::Freed) => Some(FREED),
             _ => claims.view.as_ref().is_some_and(is_freed).then_some(FREED),
         })
+    }
+
+    /// There are none unless its key names something consumed.
+    fn claimed_forms(&mut self, job: JobId) -> Result<Vec<Family>> {
+        let key = if self.shared_family(job)?.is_some() { self.key_of(job)? } else { None };
+        Ok(key.map_or(Vec::new(), |key| families(&key).collect()))
+    }
+
+    /// This key, and those of which it is the bare form.
+    fn twins(&self, key: Family) -> Vec<Family> {
+        let padded = self.state.keys.padded(key).into_iter().map(|it| it.id.family());
+        [key].into_iter().chain(padded).collect()
     }
 
     /// The job's key, if the worker left a fleet while it was asking for that.
@@ -293,10 +323,13 @@ impl<D: Disk> Worker<D> {
             parked: Default::default(),
             commands: Vec::new(),
             withheld: BTreeSet::new(),
-            withheld_jobs: BTreeSet::new(),
+            withheld_jobs: BTreeMap::new(),
+            tags: Default::default(),
+            owes_census: false,
         };
         for key in doubts {
-            for job in Vec::from_iter(self.state.keys.jobs_of(key)) {
+            let jobs = self.twins(key).into_iter().flat_map(|it| self.state.keys.jobs_of(it));
+            for job in Vec::from_iter(jobs) {
                 let known = self.state.jobs[&job];
                 if known.phase == Phase::Ended
                     && self.outcome(job, known)?.started == Some(false)
@@ -342,6 +375,7 @@ impl<D: Disk> Worker<D> {
             Event::Spend(job, coordinator::Ruling::Taken(rival)) => self.note_rival(job, rival),
             Event::Spend(..) => Ok(()),
             Event::Uploaded(tasks) => self.note_uploaded(tasks),
+            Event::Agreed(tasks) => self.note_agreed(tasks),
             Event::UploadWanted => self.forget_upload(),
             Event::RosterWanted => {
                 self.read_roster_soon();
@@ -364,8 +398,11 @@ impl<D: Disk> Worker<D> {
         }
         let jobs = (key, JobId([0; 32]))..=(key, JobId([0xff; 32]));
         for (_, job) in Vec::from_iter(claims.withheld.extract_if(jobs, |_| true)) {
-            self.claims().withheld_jobs.remove(&job);
-            self.publish_outcome(job);
+            let all = &mut self.claims().withheld_jobs;
+            if all.get_mut(&job).is_none_or(|left| left.remove(&key) && left.is_empty()) {
+                all.remove(&job);
+                self.publish_outcome(job);
+            }
         }
         let is_left = self.state.claims.is_left_in_doubt(key, self.own_fleet());
         match is_left || self.claims().parked.contains(key) {
@@ -427,14 +464,17 @@ impl<D: Disk> Ledger for Worker<D> {
             KeyHome::Job(job) if scope == Some(KeyScope::Worker) => self.state.jobs[&job].last_seq,
             KeyHome::Job(job) => self.state.jobs[&job].first_seq,
         };
-        let all = self.state.keys.families().map(|(key, home, scope)| (entry(home, scope), key));
+        let all = self.state.keys.families().chain(self.state.keys.bare_forms());
+        let all = all.map(|(key, home, scope)| (entry(home, scope), key));
         let mut all = Vec::from_iter(all);
         all.sort_unstable_by_key(|&it| Reverse(it));
         all.into_iter().map(|(_, key)| key).collect()
     }
 
     fn usage(&mut self, key: Family) -> Result<Usage> {
-        self.usage_of(key)
+        let twins = self.twins(key);
+        let most = |most, twin| Ok(self.usage_of(twin)?.max(most));
+        twins.into_iter().try_fold(Usage::Unknown, most)
     }
 
     fn has_forgotten(&self) -> bool {

@@ -27,6 +27,8 @@ pub struct Parked {
 pub struct Verdict {
     pub key: Family,
     pub rival: Option<Address>,
+    /// The rival is this worker, for a job that its ledger knows.
+    pub is_twin: bool,
     /// One of the requests has been accepted.
     pub is_used: bool,
 }

@@ -4,7 +4,7 @@
 
 use super::Due;
 use crate::{
-    claimant::{Claimant, Draft, Event, Usage},
+    claimant::{Claimant, Draft, Event, Ledger, Usage},
     coordinator::View,
     machine::{Result, Worker, commits::Step},
     state::{claims, record::Record},
@@ -107,6 +107,6 @@ impl<D: Disk> Worker<D> {
 
     fn is_owed_to(&mut self, fleet: Address, key: Family) -> Result<bool> {
         Ok(self.state.claims.doubts.get(&key) == Some(&Some(fleet))
-            && matches!(self.usage_of(key)?, Usage::Unstarted))
+            && self.usage(key)? == Usage::Unstarted)
     }
 }

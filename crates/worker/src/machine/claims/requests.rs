@@ -1,7 +1,10 @@
 //! A request is parked while its key is asked for, and is then judged anew.
 
 use super::parked::{Parking, Verdict, Waiter};
-use crate::machine::{Result, Worker, admission::Inputs, sessions::Caller};
+use crate::{
+    claimant::{Ledger, Usage, families},
+    machine::{Result, Worker, admission::Inputs, sessions::Caller},
+};
 use sealrun_protocol::{
     Address, JobId, SessionId,
     coordinator::{self, Family},
@@ -27,6 +30,8 @@ impl<D: Disk> Worker<D> {
         match verdict.filter(|verdict| verdict.key == Family::of(key)) {
             None if is_alone => Ruling::Open,
             None => Ruling::Unclaimed,
+            // The worker's own refusal of a lookalike says what to do.
+            Some(Verdict { is_twin: true, .. }) if !would_accept => Ruling::Open,
             Some(&mut Verdict { rival: Some(rival), .. }) => {
                 Ruling::Lost(self.name_in_fleet(rival), rival)
             }
@@ -80,8 +85,16 @@ impl<D: Disk> Worker<D> {
     /// A job whose key was freed, or whose worker was removed, is accepted and fails at its start.
     pub(super) fn conclude(&mut self, key: Family, ruling: coordinator::Ruling) -> Result {
         let rival = if let coordinator::Ruling::Taken(by) = ruling { Some(by) } else { None };
-        self.claims().parked.verdict = Some(Verdict { key, rival, is_used: false });
-        for Waiter { callers, request, cancel, .. } in self.claims().parked.take(key) {
+        let (waiters, mut is_twin) = (self.claims().parked.take(key), false);
+        if rival == Some(self.identity.address())
+            && let Some(typed) = waiters.first().and_then(|it| it.request.key.as_deref())
+        {
+            for form in families(typed) {
+                is_twin |= self.usage(form)? == Usage::Consumed;
+            }
+        }
+        self.claims().parked.verdict = Some(Verdict { key, rival, is_twin, is_used: false });
+        for Waiter { callers, request, cancel, .. } in waiters {
             let job = request.job();
             let inputs = if self.uploads.is_stored(job) { Inputs::Stored } else { Inputs::Unseen };
             for caller in callers {

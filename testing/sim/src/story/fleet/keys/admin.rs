@@ -78,15 +78,20 @@ impl Lab {
 
     /// `sealrun fleet free`. Returns what the claim was once the coordinator had heard of that.
     pub fn free(&mut self, key: usize) -> Result<Claim, Violation> {
+        self.free_as(key, &format!("FC{key}"))
+    }
+
+    pub fn free_as(&mut self, key: usize, spelling: &str) -> Result<Claim, Violation> {
         self.shared.insert(key);
-        let question = Question::Holders(vec![format!("FC{key}")]);
-        let holder = |answer| match answer {
-            Answer::Holders(holders) => holders[0].first().copied(),
+        let question = Question::Holders(vec![spelling.into()]);
+        let holders = |answer| match answer {
+            Answer::Holders(mut holders) => holders.pop().filter(|it| !it.is_empty()),
             _ => None,
         };
-        let Holder { worker, name, .. } = self.ask(&question, holder)?;
+        let holder = |answer| holders(answer).map(|all| all[0]);
+        let all = self.ask(&question, holders)?;
         self.fleet.edit(ADA, move |it| {
-            it.free(worker, vec![name]);
+            all.iter().for_each(|&Holder { worker, name, .. }| it.free(worker, vec![name]));
             Ok(Confirmed::default())
         })?;
         self.announce_to(self.host());

@@ -99,7 +99,17 @@ impl Lab {
             format!("FC{key}.0"),
             format!("FC{key}.0000"),
         ]);
-        let request = world.request_at(worker, action, &spelling)?;
+        self.order_as(worker, key, action, &spelling)
+    }
+
+    pub fn order_as(
+        &mut self,
+        worker: usize,
+        key: usize,
+        action: Action,
+        spelling: &str,
+    ) -> Option<JobId> {
+        let request = self.world().request_at(worker, action, spelling)?;
         let job = Request::id(&request);
         tracing::debug!("{job:?} asks worker {worker} for {spelling}");
         self.orders.insert(job, Order { key, worker, request, cancel: false });

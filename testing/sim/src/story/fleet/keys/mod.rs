@@ -11,7 +11,11 @@ mod storm;
 use super::{ADA, FleetStory};
 use crate::{Promise, Report, Violation, dice::Dice, story::DAY, world::Who};
 use lab::{Lab, WORKERS};
-use sealrun_protocol::{coordinator::Claim, job::Verdict, message::ClientMessage};
+use sealrun_protocol::{
+    coordinator::Claim,
+    job::{Action, Verdict},
+    message::ClientMessage,
+};
 use sealrun_worker::Command;
 use std::time::Duration;
 use storm::Harm;
@@ -36,6 +40,8 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     lab.switch_off_while_asking()?;
     lab.use_what_is_left()?;
     lab.race_among_edits()?;
+    lab.mark_one_by_one()?;
+    lab.race_with_zeros()?;
     lab.leave_with_a_claim(2)?;
     Ok(lab.fleet.story.world.report)
 }
@@ -79,6 +85,19 @@ impl Lab {
         (0..WORKERS).for_each(|at| world[Who::Instrument(at)].slow_disk_until = until);
         self.finish()?;
         keys.into_iter().try_for_each(|key| self.expect_start(key, "all that raced for it lost"))
+    }
+
+    /// No guess at one of these paddings finds another.
+    fn race_with_zeros(&mut self) -> Result<(), Violation> {
+        let key = self.new_key();
+        for at in 0..WORKERS {
+            let zeros = "0".repeat(5 * at);
+            let spelling = format!("FC{zeros}{key}-{zeros}1");
+            self.order_as((at + key) % WORKERS, key, Action::Run("reagent".into()), &spelling);
+            let gap = self.world().dice.millis(1, 60);
+            self.pass(gap)?;
+        }
+        self.finish()
     }
 
     /// The first must get its answer without asking again.

@@ -5,6 +5,7 @@ use crate::{
     Violation,
     world::{Stop, Who},
 };
+use sealrun_protocol::{JobId, job::Action};
 use sealrun_worker::Config;
 use std::time::Duration;
 
@@ -23,6 +24,45 @@ impl Lab {
         let how = world.dice.pick(&[Stop::Kill, Stop::PowerLoss]);
         world.stop(Who::Instrument(at), how);
         self.calm()
+    }
+
+    /// A task gains `require_key` on one worker after another, while a key that it ran is sent again.
+    pub(super) fn mark_one_by_one(&mut self) -> Result<(), Violation> {
+        let (key, _) = self.begin_dispute()?;
+        let gap = self.world().dice.millis(1, 8000);
+        self.pass(gap)?;
+        self.define_assay(0, true);
+        let gap = self.world().dice.millis(1, 60);
+        self.pass(gap)?;
+        if self.world().dice.percent(50) {
+            self.world().stop(Who::Instrument(0), Stop::Kill);
+        }
+        self.calm()?;
+        self.expect_start(key, "it did not run")
+    }
+
+    /// The first worker runs a key without `require_key`. The second has that, and gets this job for it.
+    pub(super) fn begin_dispute(&mut self) -> Result<(usize, JobId), Violation> {
+        let key = self.new_key();
+        self.shared.insert(key);
+        self.define_assay(0, false);
+        self.assay(0, key);
+        self.finish()?;
+        self.define_assay(1, true);
+        Ok((key, self.assay(1, key)))
+    }
+
+    pub(super) fn define_assay(&mut self, at: usize, requires_key: bool) {
+        let before = &self.world().lab.instruments[at].settings;
+        let others = before.split_inclusive('\n').filter(|it| !it.starts_with("tasks.assay"));
+        let task =
+            format!("tasks.assay = {{ command = ['/assay'], require_key = {requires_key} }}\n");
+        let settings = String::from_iter(others) + &task;
+        self.reload(at, settings);
+    }
+
+    pub(super) fn assay(&mut self, at: usize, key: usize) -> JobId {
+        self.order(at, key, Action::Run("assay".into())).expect("it has shown a card")
     }
 
     /// The first worker cancels a job while the host is off, and is forced out of the fleet.

@@ -5,8 +5,10 @@ mod joining;
 mod lease;
 mod left;
 mod offices;
+mod padding;
 mod relay;
 mod settings;
+mod tasks;
 
 use super::lab::{Lab, WORKERS};
 use crate::{

@@ -5,6 +5,7 @@ use crate::story::{
     DAY,
     fleet::{BOB, WORKER},
 };
+use crate::world::{Stop, Who};
 use sealrun_protocol::fleet::Action;
 
 #[test]
@@ -213,6 +214,27 @@ fn a_host_that_has_forgotten_its_appointment_trusts_no_second_handover() -> Told
     lab.turn_on(HUB);
     lab.idle(60)?;
     lab.end_pauses(1);
+    lab.expect_taken_in_the_end(1, key)
+}
+
+#[test]
+fn a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let backup = lab.instrument(HUB).copy();
+    lab.world().stop(Who::Instrument(HUB), Stop::Kill);
+    lab.turn_on(HUB);
+    lab.idle(10)?;
+    let past = lab.world().past();
+    let key = lab.spend(0)?;
+    lab.turn_off(0);
+    lab.restore(HUB, backup);
+    lab.hide_all_since(&past);
+    [1, HUB].into_iter().for_each(|at| lab.turn_on(at));
+    lab.idle(30)?;
+    lab.end_pauses(1);
+    let job = lab.run(1, key).expect("it has shown a card");
+    lab.idle(30)?;
+    assert!(lab.world().lab.waits[&job].contains("spent keys of seq0."));
     lab.expect_taken_in_the_end(1, key)
 }
 
