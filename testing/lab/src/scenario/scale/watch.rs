@@ -103,10 +103,17 @@ fn counters(interface: Option<&str>) -> Result<Vec<(&'static str, u64)>> {
     let mut all = vec![
         ("cpu_ms", cpu_ms(&[0, 1, 2, 5, 6])),
         ("stolen_ms", cpu_ms(&[7])),
+        ("idle_ms", cpu_ms(&[3, 4])),
         ("disk_written_bytes", disk(6) * SECTOR_BYTES),
         ("disk_busy_ms", disk(9)),
         ("disk_flushes", disk(15)),
     ];
+    // For how long some thread waited for a core, or for a disk. Not every kernel counts that.
+    for (name, resource) in [("waited_for_cpu_ms", "cpu"), ("waited_for_disk_ms", "io")] {
+        let text = fs::read_to_string(format!("/proc/pressure/{resource}")).unwrap_or_default();
+        let total = text.split_whitespace().find_map(|it| it.strip_prefix("total="));
+        all.extend(total.and_then(|us| us.parse::<u64>().ok()).map(|us| (name, us / 1000)));
+    }
     if let Some(interface) = interface {
         for (name, file) in [
             ("received_bytes", "rx_bytes"),
