@@ -25,6 +25,8 @@ def case_a_lost_disk():
         rig.kill("hub"), shutil.rmtree(rig.dir / "hub")
         rig.cli("worker", "recover", "--dir", rig.dir / "hub", "hub")
         rig.start_worker("hub")
+        until(lambda: rig.job("fleet", "coordinator")["awaited"] == ["seq"], "a wait for seq alone", 90)
+        rig.cli("fleet", "coordinator", "--without", "seq")
 
 
 def case_a_backup():
