@@ -16,4 +16,5 @@ The job stays pending, so the harm is small. A cancel can still be left.
 **Fix.** The audit treats such a worker as over a quota, and that is what refused the item. A request without large inputs now goes by
 the mirror's own limits unless the worker's institute has a `--storage`. Its user has logged in, and left requests have their own quota.
 
-**What is left.** Large inputs need an account to charge, and still get that answer until the worker has logged in.
+Large inputs need an account to charge, so they are refused until the worker has logged in, and the answer now says so. The reason is an
+optional field beside "no room", since a client of 0.5.0 would skip an answer that it cannot read, and wait.

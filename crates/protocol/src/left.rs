@@ -124,6 +124,9 @@ pub struct Word {
     /// of these sets, which may come next, has it too.
     #[n(6)]
     pub kept_for: Option<Vec<Vec<Address>>>,
+    /// Set beside [`Limit::Room`] if the true reason is [`Limit::Account`].
+    #[n(7)]
+    pub lacks_account: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -171,6 +174,10 @@ pub enum Limit {
     /// The mirror's disk, or what its host allows the worker.
     #[n(2)]
     Room,
+    /// No institute pays for the worker's large inputs, since it has yet to log in with a token.
+    /// Release 0.5.0 could not read it, so it travels as [`Word::lacks_account`].
+    #[n(3)]
+    Account,
 }
 
 /// A place in what one mirror keeps for one worker.
@@ -245,6 +252,15 @@ impl compat::Message for Wish {
 }
 
 impl Word {
+    /// With what the later fields add to it.
+    pub fn full_answer(&self) -> Answer {
+        match self.answer {
+            _ if self.kept_for.is_some() => Answer::Kept,
+            Answer::Full(_) if self.lacks_account == Some(true) => Answer::Full(Limit::Account),
+            answer => answer,
+        }
+    }
+
     pub fn sign(self, mirror: &Identity) -> SignedWord {
         let signature = mirror.sign(Label::Left, &codec::encode(&self));
         SignedWord { word: self.into(), mirror: mirror.public().clone(), signature }

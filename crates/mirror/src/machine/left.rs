@@ -47,7 +47,10 @@ impl<D: Disk> Mirror<D> {
             answer = Answer::Elsewhere;
             self.warn_newcomers(worker, now);
         }
-        let word = Word { worker, item: id, answer, version, members, set, kept_for };
+        let lacks_account = (answer == Answer::Full(Limit::Account)).then_some(true);
+        let answer = lacks_account.map_or(answer, |_| Answer::Full(Limit::Room));
+        let word =
+            Word { worker, item: id, answer, version, members, set, kept_for, lacks_account };
         let word = word.sign(&self.identity);
         let head = Envelope::Left(word.into()).encode();
         self.reply(Left::log_of(worker), Datagram::new(delivery.from, head));
@@ -141,17 +144,20 @@ impl<D: Disk> Mirror<D> {
     fn limit_for(&self, item: &Item, now: Now) -> Option<Limit> {
         let worker = item.cover.worker;
         let (quota, room) = (self.settings.left, self.gate.room(worker));
-        // A worker that has been off since the first token has no institute, and so may not grow. Its
-        // users have logged in, and their requests have a quota of their own.
-        let needs_no_account = room == u64::MAX && item.cover.blobs.is_empty();
+        let has_no_quota = room == u64::MAX;
         let is_short = |log| match item.cover.cancels {
             true => self.space.room_for(&self.store, &log) < Some(codec::encoded_len(item) as u64),
-            false if needs_no_account => self.space.is_short_by_own_limits(&self.store, &log),
+            false if has_no_quota => self.space.is_short_by_own_limits(&self.store, &log),
             false => self.space.is_short(&self.store, &log),
         };
         let spare_bytes = self.blobs.as_ref().map_or(0, |blobs| blobs.spare_bytes(now.tick));
         let short = [worker, Left::log_of(worker)].into_iter().any(is_short).then_some(Limit::Room);
-        self.left.obstacle(item, quota, spare_bytes, room).or(short)
+        // A worker that has been off since the first token has no institute, and so may not grow. Its
+        // users have logged in, and their requests have a quota of their own, but large inputs need a payer.
+        let has_inputs = !item.cover.cancels && !item.cover.blobs.is_empty();
+        let unpaid =
+            (has_inputs && self.space.is_short(&self.store, &worker)).then_some(Limit::Account);
+        self.left.obstacle(item, quota, spare_bytes, room).or(short).or(unpaid)
     }
 }
 

@@ -116,7 +116,7 @@ impl Items {
 
     pub fn note(&mut self, SignedWord { word, mirror, .. }: &SignedWord) {
         if let Some(sent) = self.0.iter_mut().find(|sent| sent.id == word.item) {
-            let answer = if word.kept_for.is_some() { Answer::Kept } else { word.answer };
+            let answer = word.full_answer();
             let further = word.kept_for.clone().unwrap_or_default();
             let new = Heard { set: word.set, answer, version: word.version, further };
             let rank = |it: &Heard| (it.set, it.answer == Answer::Kept);

@@ -534,6 +534,10 @@ impl std::fmt::Display for NotLeft {
                 ),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),
+                Self::Full(Limit::Account) => return f.write_str(
+                    "the relay needs a token, and the worker has not run with one yet, so they take no \
+                     large inputs for it. Repeat the command once the worker has been on",
+                ),
                 Self::Full(Limit::Requests(most)) => ("requests and small inputs", most),
                 Self::Full(Limit::Inputs(most)) => ("large inputs", most),
             };
