@@ -11,4 +11,4 @@ and ran that queue again.
 
 **Test.** `testing/regressions/hosting/an-original-runs-the-queue-that-its-reclaimed-copy-ran.py`.
 
-**Cost.** A worker whose mirrors are reclaimed or lost ends its queue as `interrupted`, even if its machine has not rebooted.
+**Cost.** A worker whose mirrors are wiped or lost ends its queue as `interrupted`, even if its machine has not rebooted.

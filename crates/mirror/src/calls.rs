@@ -127,6 +127,7 @@ impl<D: Disk> Call<'_, D> {
                 .restore
                 .filter(|&doubt| [self.store.index.vouched, worker.level_since] == [Some(doubt); 2])
                 .map(|_| true),
+            reclaims: worker.reclaims,
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,

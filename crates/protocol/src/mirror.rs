@@ -190,6 +190,9 @@ pub struct MirrorState {
     /// By how much a result could pass that, if inputs held as much.
     #[n(25)]
     pub overdraft_room: Option<u64>,
+    /// How often its host has deleted the worker's blobs. A change voids what it has said of them.
+    #[n(40)]
+    pub reclaims: Option<u64>,
     /// The first entry whose results it may lack, because they were withheld.
     #[n(13)]
     pub lacks_from: Option<u64>,

@@ -72,7 +72,7 @@ pub enum Command {
     },
     /// Give your word that this node's disk was not restored, if it rebooted while another is down
     Vouch(Folder),
-    /// Show what this node keeps for workers that have vanished, and delete it once confirmed
+    /// Show the large results of workers that have vanished, and delete them once confirmed
     Reclaim(crate::reclaim::Args),
     /// Show the other nodes, the institutes and the blocked keys that this node knows
     Status(Report),

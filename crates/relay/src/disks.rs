@@ -94,7 +94,7 @@ impl Verdict {
             format!(
                 "the data of {} is short of copies. The mirrors mend that by themselves if they can. \
                  Have any worker that stays listed run once, or if it is gone for good, run \
-                 `sealrun relay reclaim` for it on every node",
+                 `sealrun relay reclaim --wipe` for it on every node",
                 workers(self.short.len())
             )
         });

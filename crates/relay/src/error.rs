@@ -65,7 +65,7 @@ pub enum Error {
          without --confirm, and look again"
     )]
     OtherPlan,
-    #[error("this mirror has no data of {0}, or has heard from it within --silent-for")]
+    #[error("this mirror has nothing of {0} to delete, or has heard from it within --silent-for")]
     NotVanished(sealrun_protocol::Address),
     #[error(
         "this mirror has seen that its store was copied or restored, so some of that counts only \

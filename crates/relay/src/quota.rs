@@ -140,7 +140,7 @@ impl Quotas {
         usage.iter().map(|&(worker, _)| worker).filter(is_over).collect()
     }
 
-    /// Frees the place of a worker whose data the host has reclaimed.
+    /// Frees the place of a worker whose data the host has wiped.
     pub fn release(&mut self, worker: Address) {
         if let Some(name) = self.accounts.remove(&worker) {
             *self.places_taken(worker, name) -= 1;

@@ -23,6 +23,9 @@ pub struct Args {
     /// Only workers that this mirror has not heard from in so much of its running time [default: 30d]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     silent_for: Option<Duration>,
+    /// Delete their journals too, for workers that are gone for good. One that returns loses its queue
+    #[arg(long)]
+    wipe: bool,
     /// Delete what an earlier run showed with this code
     #[arg(long, value_name = "CODE")]
     confirm: Option<String>,
@@ -34,7 +37,8 @@ pub struct Args {
 /// It blocks.
 pub fn run(args: &Args, mirror_dir: &Path) -> Result<(), Error> {
     let silent_for = args.silent_for.unwrap_or(VANISHED_AFTER);
-    let order = Reclaim { workers: args.workers.clone(), silent_for, code: args.confirm.clone() };
+    let (workers, code) = (args.workers.clone(), args.confirm.clone());
+    let order = Reclaim { workers, silent_for, code, wipes: args.wipe };
     let plan = sealrun_mirror::reclaim(mirror_dir, &order)?;
     if order.code.is_some() && !plan.is_confirmed {
         return Err(Error::OtherPlan);
@@ -45,23 +49,26 @@ pub fn run(args: &Args, mirror_dir: &Path) -> Result<(), Error> {
     {
         return Err(Error::NotVanished(worker));
     }
-    Ok(if args.json { print_json(&plan) } else { print(&plan) }?)
+    Ok(if args.json { print_json(&plan) } else { print(&plan, args.wipe) }?)
 }
 
-fn print(plan: &Plan) -> io::Result<()> {
+fn print(plan: &Plan, wipes: bool) -> io::Result<()> {
     for &Tenant { worker, silent_for, journal_bytes, blob_bytes } in &plan.tenants {
-        let (hours, journal) = (silent_for.as_secs() / 3600, ByteSize(journal_bytes));
+        let hours = silent_for.as_secs() / 3600;
+        let journal =
+            wipes.then(|| format!("journal and small results {}  ", ByteSize(journal_bytes)));
         writeln!(
             io::stdout(),
-            "{worker}  silent {}d {}h  journal and small results {journal}  large results and inputs {}",
+            "{worker}  silent {}d {}h  {}large results and inputs {}",
             hours / 24,
             hours % 24,
+            journal.unwrap_or_default(),
             ByteSize(blob_bytes)
         )?;
     }
     let total = ByteSize(plan.tenants.iter().map(|it| it.journal_bytes + it.blob_bytes).sum());
     let note = match (plan.tenants.is_empty(), plan.is_confirmed) {
-        (true, _) => "No worker with data here has been silent for so long.".into(),
+        (true, _) => "No worker with data to delete here has been silent for so long.".into(),
         (false, true) => format!("Deleted {total}."),
         (false, false) => format!(
             "Nothing was deleted. These {total} may be the last copies of results that nobody has \
@@ -69,7 +76,11 @@ fn print(plan: &Plan) -> io::Result<()> {
             plan.code
         ),
     };
-    writeln!(io::stderr(), "{note}")
+    let rest = match wipes {
+        true => "A worker that returns after a wipe ends its queued jobs as interrupted.",
+        false => "Journals, small results and left jobs stay, unless you add --wipe.",
+    };
+    writeln!(io::stderr(), "{rest}\n{note}")
 }
 
 fn print_json(plan: &Plan) -> io::Result<()> {

@@ -8,6 +8,14 @@ from sites import *
 
 
 def case_the_queue_runs_once():
+    reclaim_the_copy()
+
+
+def case_the_queue_runs_once_after_a_wipe():
+    reclaim_the_copy("--wipe")
+
+
+def reclaim_the_copy(*flags):
     with RebootRig(relays=3) as rig:
         rig.add_worker("w", rig.add_user()), rig.cli("run", "w", "spend", "tag=warm")
         rig.cli("worker", "pause", "--dir", "w")
@@ -17,7 +25,7 @@ def case_the_queue_runs_once():
             rig.cli("wait", f"w/{key}", "--wait", "60s")
         rig.cli("worker", "stop", "--dir", "copy", ok=False), rig.kill("copy"), time.sleep(3)
         for node in [] if os.environ.get("CONTROL") == "1" else range(3):
-            reclaim = ("relay", "reclaim", "--dir", f"relay{node}", "--silent-for", "1s")
+            reclaim = ("relay", "reclaim", "--dir", f"relay{node}", "--silent-for", "1s", *flags)
             until(lambda: rig.job(*reclaim).get("code"), "set-up: the worker's silence", 60)
             rig.cli(*reclaim, "--confirm", rig.job(*reclaim)["code"])
 

@@ -14,7 +14,7 @@ def case_a_code_deletes_only_what_its_preview_showed():
         stop(rig)
         time.sleep(4)
         order = [
-            ["relay", "reclaim", "--dir", rig.dir / f"relay{index}", "--silent-for", "2s", "--json"]
+            ["relay", "reclaim", "--dir", rig.dir / f"relay{index}", "--wipe", "--silent-for", "2s", "--json"]
             for index in range(3)
         ]
         shown = [json.loads(rig.cli(*each).stdout) for each in order]

@@ -19,6 +19,14 @@ def is_level_on(rig, count):
 
 
 def case_a_worker_that_returns_fills_its_mirrors_again():
+    reclaim_and_return()
+
+
+def case_so_does_one_that_was_wiped():
+    reclaim_and_return("--wipe")
+
+
+def reclaim_and_return(*flags):
     with Rig(relays=3) as rig:
         rig.add_worker("w", rig.add_user())
         keys = [f"FC{number}" for number in range(6)]
@@ -29,6 +37,7 @@ def case_a_worker_that_returns_fills_its_mirrors_again():
         time.sleep(8)
         for index in range(3):
             order = ["relay", "reclaim", "--dir", rig.dir / f"relay{index}", "--silent-for", "5s", "--json"]
+            order += flags
             rig.cli(*order, "--confirm", json.loads(rig.cli(*order).stdout)["code"])
         start(rig) if CONTROL else rig.processes["w"].send_signal(signal.SIGCONT)
         time.sleep(30)

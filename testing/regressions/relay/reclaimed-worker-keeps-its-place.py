@@ -1,4 +1,4 @@
-"""An institute may have one worker. That one is scrapped, the host reclaims its data, and a new one starts."""
+"""An institute may have one worker. That one is scrapped, the host wipes its data, and a new one starts."""
 
 import re
 
@@ -19,7 +19,7 @@ def case_a_reclaimed_worker_leaves_its_place_to_a_new_one():
         rig.cli("run", "old", "spend", "tag=old")
         rig.kill("old")
         time.sleep(3)
-        reclaim = ("relay", "reclaim", *node, "--silent-for", "1s")
+        reclaim = ("relay", "reclaim", *node, "--wipe", "--silent-for", "1s")
         shown = rig.cli(*reclaim)
         rig.cli(*reclaim, "--confirm", re.search(r"--confirm (\w+)", shown.stdout + shown.stderr)[1])
         rig.cli("worker", "init", "--dir", rig.dir / "new", *rig.relay_flags(None), "--owner", owner)

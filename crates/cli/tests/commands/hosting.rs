@@ -37,13 +37,19 @@ fn a_vanished_workers_data_goes_only_after_it_has_been_shown() {
         let plan = shown(&lab);
         let (row, code) = (&plan["workers"][0], plan["code"].as_str().unwrap());
         assert_eq!(row["worker"], lab.address);
-        assert!(row["blob_bytes"].as_u64() >= Some(300_000) && row["journal_bytes"] != 0, "{row}");
+        assert!(row["blob_bytes"].as_u64() >= Some(300_000) && row["journal_bytes"] == 0, "{row}");
+        reclaim(&lab, &format!("--silent-for 0s --wipe --confirm {code}")).exits(1);
         reclaim(&lab, "--silent-for 0s --confirm 00000000").exits(1);
         reclaim(&lab, &format!("--confirm {code}")).exits(1);
         assert!(blobs(&lab) > 0 && shown(&lab)["code"] == code);
 
         reclaim(&lab, &format!("--silent-for 0s --confirm {code}")).exits(0);
         assert_eq!((blobs(&lab), &shown(&lab)["workers"]), (0, &none));
+        let rest = reclaim(&lab, "--silent-for 0s --wipe --json").exits(0).json();
+        assert!(rest["workers"][0]["journal_bytes"].as_u64() > Some(0), "{rest}");
+        let code = rest["code"].as_str().unwrap();
+        reclaim(&lab, &format!("--silent-for 0s --wipe --confirm {code}")).exits(0);
+        assert_eq!(reclaim(&lab, "--silent-for 0s --wipe --json").exits(0).json()["workers"], none);
 
         // A worker that comes back after all has lost one copy, and makes it again.
         if !is_running {

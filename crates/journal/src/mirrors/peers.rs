@@ -302,8 +302,10 @@ impl Peers {
         }
         let body = opened.ok()?;
         let knew = peer.state.as_ref().is_some_and(knows);
+        let reclaims = peer.state.as_ref().map(|it| it.reclaims);
         let to_request = peer.note_reply(&body, counter, self.clock.now());
         self.forgetful.extend((knew && !peer.state.as_ref().is_some_and(knows)).then_some(from));
+        self.forgetful.extend(reclaims.filter(|&it| it < body.state.reclaims).map(|_| from));
         Some(Reply { from, body, data: delivery.data.clone(), to_request })
     }
 }

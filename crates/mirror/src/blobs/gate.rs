@@ -44,7 +44,7 @@ impl Gate {
         Self { registers: Arc::new(admits), ..self }
     }
 
-    /// `release` is told of each worker whose data the host has reclaimed.
+    /// `release` is told of each worker whose data the host has wiped.
     pub fn with_release(self, release: impl Fn(Address) + Send + Sync + 'static) -> Self {
         Self { release: Arc::new(release), ..self }
     }

@@ -138,12 +138,14 @@ impl Blobs {
         self.catalog().spare_bytes(now)
     }
 
-    /// Drops all of a worker's blobs, for a [`Plan`](crate::Plan) that is confirmed. It blocks.
+    /// Drops a worker's own blobs, for a [`Plan`](crate::Plan) that is confirmed. It blocks.
     pub fn reclaim(&self, worker: Address) -> io::Result<()> {
         lock(&self.copier).cancel_all(worker);
         let all = Vec::from_iter(self.catalog().list(worker, BlobId::default()));
         all.into_iter().try_for_each(|blob| self.remove(worker, blob).map(drop))?;
         let folder = self.catalog().folder_of(worker);
+        // A survey may have counted them while they went.
+        lock(&self.damaged).to_survey.insert(worker);
         unless_missing(folder.sync_names())?;
         self.drop_unwanted()
     }

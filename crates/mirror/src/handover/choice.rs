@@ -95,7 +95,7 @@ impl Case {
         let silent_for = members().filter_map(|(_, it)| it.silent_for).chain(watched_for).min();
         if let Some(wait) = silent_for.and_then(rest_of_patience) {
             return Choice::WaitForWorker(wait);
-        } else if members().any(|(_, it)| it.is_proposing || it.is_reclaimed) {
+        } else if members().any(|(_, it)| it.is_proposing || it.is_wiped) {
             return Choice::Blocked;
         } else if !set.names(self.mirror) {
             return if self.may_release(&voters, pool) { Choice::Release } else { Choice::Blocked };

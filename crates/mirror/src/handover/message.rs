@@ -127,7 +127,7 @@ pub struct Status {
     pub running_for: Duration,
     /// Its host has dropped the log, and does not want it made again.
     #[n(5)]
-    pub is_reclaimed: bool,
+    pub is_wiped: bool,
     #[n(6)]
     pub is_proposing: bool,
     /// Every entry that the log needs is signed, so another mirror can copy it.

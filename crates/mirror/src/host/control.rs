@@ -29,7 +29,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Encode, Decode)]
 enum Order {
-    #[n(0)]
+    /// A running mirror of 0.5.0 would take the number 0 for a wipe.
+    #[n(3)]
     Reclaim(#[n(0)] Reclaim),
     #[n(1)]
     Vouch,

@@ -68,7 +68,7 @@ impl<D: Disk> Mirror<D> {
         if self.policy_entry(worker) == before {
             return Ok(());
         } else if before.is_none() {
-            // The host may have reclaimed its blobs with its log.
+            // The host may have wiped its blobs with its log.
             self.surveyor.forget(worker);
         }
         self.survey_by_policy(worker, now)
@@ -98,7 +98,10 @@ impl<D: Disk> Mirror<D> {
                 None => self.surveyor.forget(worker),
             }
         }
-        let output = self.surveyor.advance(now.tick);
+        let mut output = self.surveyor.advance(now.tick);
+        // The host goes from node to node, and would never get ahead of the repairs.
+        let is_reclaimed = |owner| self.store.worker(&owner).and_then(|it| it.is_reclaimed);
+        output.blobs.retain(|want| is_reclaimed(want.owner).is_none());
         if let Some(blobs) = &self.blobs {
             output.blobs.into_iter().for_each(|want| blobs.repair(want));
             output.remains.into_iter().for_each(|(owner, blob)| blobs.mark_as_remains(owner, blob));

@@ -175,9 +175,8 @@ impl<D: Disk> Mirror<D> {
         };
         fill.sources = set.addresses().filter(|member| fill.sources.contains(member)).collect();
         // A later term shows that the worker has come back since.
-        let is_reclaimed =
-            log.is_reclaimed() && (set.names(own) || Some(fill.last.term) <= log.retired_in);
-        if !set.names(from) || !set.has_majority(|it| fill.sources.contains(&it)) || is_reclaimed {
+        let is_wiped = log.is_wiped() && (set.names(own) || Some(fill.last.term) <= log.retired_in);
+        if !set.names(from) || !set.has_majority(|it| fill.sources.contains(&it)) || is_wiped {
             return None;
         }
         if log.bytes == 0 {

@@ -187,7 +187,7 @@ impl<D: Disk> Mirror<D> {
             doubts: log.is_in_doubt(self.restore),
             silent_for: log.called_at.map(|at| now.tick.saturating_sub(at)),
             running_for: now.tick.saturating_sub(self.opened.0),
-            is_reclaimed: log.is_reclaimed(),
+            is_wiped: log.is_wiped(),
             may_be_forgotten: !self.trust.is_good(),
             is_proposing: self.steward.is_proposing(worker),
             ..Status::default()

@@ -98,6 +98,12 @@ pub struct Worker {
     /// The newest entry with a tag for which `slips` had no room.
     #[n(24)]
     unfiled: Option<u64>,
+    /// How often the host has deleted its blobs.
+    #[n(30)]
+    pub reclaims: Option<u64>,
+    /// The log has not changed since the last time, so no survey fetches them again.
+    #[n(31)]
+    pub is_reclaimed: Option<bool>,
     /// The tick of the worker's last call, if there has been one since the mirror started.
     #[cbor(skip)]
     pub called_at: Option<Duration>,
@@ -201,6 +207,11 @@ impl Index {
                 worker.audited_since = Some(*doubt);
                 return Ok(());
             }
+            Record::Change(_, Change::Reclaim) => {
+                worker.reclaims = Some(worker.reclaims.unwrap_or(0) + 1);
+                (worker.is_reclaimed, worker.changed_at) = (Some(true), at.place());
+                return Ok(());
+            }
             // Mirrors hand over without the worker, which stays unheard.
             Record::Change(_, Change::Acceptor(acceptor, level)) => {
                 (worker.acceptor, worker.changed_at) = (Some(acceptor.clone()), at.place());
@@ -213,6 +224,7 @@ impl Index {
         }
         self.dropped_bytes += used_bytes.saturating_sub(worker.used_bytes());
         (worker.changed_at, worker.heard_ms) = (at.place(), self.uptime_ms);
+        worker.is_reclaimed = None;
         Ok(())
     }
 
@@ -257,7 +269,7 @@ impl Worker {
     }
 
     /// Whether the log has gone without its worker's word, and not to other mirrors.
-    pub fn is_reclaimed(&self) -> bool {
+    pub fn is_wiped(&self) -> bool {
         self.bytes == 0 && self.successors.as_ref().is_some_and(Vec::is_empty)
     }
 

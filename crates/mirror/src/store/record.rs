@@ -96,6 +96,9 @@ pub enum Change {
     Listed,
     #[n(40)]
     Redirect(#[n(0)] Redirect),
+    /// The host has deleted the worker's blobs, and kept its log.
+    #[n(41)]
+    Reclaim,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -196,10 +196,11 @@ fn forgotten_mirrors_hand_nothing_over_among_themselves() {
 }
 
 #[test]
-fn a_log_that_the_host_reclaims_is_not_made_again() {
+fn a_log_that_the_host_wipes_is_not_made_again() {
     let mut site = Site::new(3).with_a_log();
     let Rig { mirror, now, .. } = &mut site.rigs[0];
-    let mut order = Reclaim { workers: Vec::new(), silent_for: Duration::ZERO, code: None };
+    let mut order =
+        Reclaim { workers: Vec::new(), silent_for: Duration::ZERO, code: None, wipes: true };
     order.code = Some(mirror.reclaim(&order, *now).unwrap().code);
     assert!(mirror.reclaim(&order, *now).unwrap().is_confirmed);
     site.run(120);

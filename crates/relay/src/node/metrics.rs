@@ -183,7 +183,11 @@ fn register_mirror(mirror: &sealrun_mirror::Handle, registry: &mut Registry) {
         ("room_bytes", "Free, and neither promised nor kept in reserve", disk.room_bytes),
         ("blob_bytes", "Large results and inputs", disk.blob_bytes),
         ("vanished_workers", "Workers with data here, silent for 30 days", disk.vanished_workers),
-        ("vanished_bytes", "Their data, which `reclaim` would delete", disk.vanished_bytes),
+        (
+            "vanished_bytes",
+            "Their large results and inputs, which `reclaim` would delete",
+            disk.vanished_bytes,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -93,7 +93,8 @@ impl World {
     pub fn try_reclaim(&mut self, node: usize, code: Option<String>) -> Option<String> {
         let (mut shown, silent_for) = (None, std::time::Duration::ZERO);
         self.step_mirror(node, |mirror, now| {
-            let plan = mirror.reclaim(&Reclaim { workers: Vec::new(), silent_for, code }, now)?;
+            let plan = mirror
+                .reclaim(&Reclaim { workers: Vec::new(), silent_for, code, wipes: true }, now)?;
             shown = Some(plan.code);
             Ok(())
         });
@@ -115,11 +116,22 @@ impl World {
         self.reclaim_after(node, VANISHED_AFTER);
     }
 
+    /// With `--wipe`.
     pub fn reclaim_after(&mut self, node: usize, silent_for: std::time::Duration) {
+        self.confirm_reclaim(node, silent_for, true);
+    }
+
+    /// Without `--wipe`, and however lately the worker was heard.
+    #[cfg(test)]
+    pub fn reclaim_blobs(&mut self, node: usize) {
+        self.confirm_reclaim(node, std::time::Duration::ZERO, false);
+    }
+
+    fn confirm_reclaim(&mut self, node: usize, silent_for: std::time::Duration, wipes: bool) {
         let Some(blobs) = self.nodes[node].blobs().map(|it| it.blobs.clone()) else { return };
         if self.is_awake(Who::Node(node)) {
             self.step_mirror(node, |mirror, now| {
-                let mut order = Reclaim { workers: Vec::new(), silent_for, code: None };
+                let mut order = Reclaim { workers: Vec::new(), silent_for, code: None, wipes };
                 order.code = Some(mirror.reclaim(&order, now)?.code);
                 let plan = mirror.reclaim(&order, now)?;
                 Ok(plan.tenants.iter().try_for_each(|tenant| blobs.reclaim(tenant.worker))?)

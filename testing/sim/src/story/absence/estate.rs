@@ -24,7 +24,7 @@ pub struct Estate {
     /// Results that no mirror may serve to that client.
     taken: Vec<(usize, JobId)>,
     /// Accepted, and held back by a pause.
-    queued: Vec<JobId>,
+    pub queued: Vec<JobId>,
     pub left: Vec<JobId>,
     cancelled: Vec<JobId>,
 }

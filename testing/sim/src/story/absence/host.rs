@@ -80,7 +80,7 @@ impl Absence {
         self.note("host: rebooted a node", node);
     }
 
-    /// Returns once the disk can go, which must leave a sound copy of every result.
+    /// Returns once the disk can go, which must leave a sound copy of every result that has one.
     pub(super) fn eject(&mut self, node: usize) -> Told {
         self.world().report.count("host: ejected a disk");
         self.world().read_other_copies(node, Reading::Begin);
@@ -92,11 +92,13 @@ impl Absence {
             (!verdict.lets_this_disk_go()).then(|| format!("no eject: {}", verdict.details()))
         })?;
         let world = &self.story.world;
-        let others = self.nodes().into_iter().filter(|&it| it != node);
-        let others = Vec::from_iter(others.map(|it| world.nodes[it].address));
+        let all = Vec::from_iter(self.nodes().into_iter().map(|it| world.nodes[it].address));
+        let others =
+            Vec::from_iter(all.iter().copied().filter(|&it| it != world.nodes[node].address));
         world.checker.owed_blobs(world.now).iter().try_for_each(|owed| {
             let what = format!("the last sound copy of {:?} is ejected", owed.job);
-            require(self.story.copies_on_mirrors(owed, &others) > 0, Promise::Custody, what)
+            let [before, after] = [&all, &others].map(|it| self.story.copies_on_mirrors(owed, it));
+            require(before == 0 || after > 0, Promise::Custody, what)
         })
     }
 

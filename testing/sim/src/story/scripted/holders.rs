@@ -309,13 +309,12 @@ fn a_rebuilt_worker_is_short_of_copies_until_its_results_are_back() -> Result<()
 #[test]
 fn a_worker_that_starts_after_a_reclaim_is_short_of_copies_until_it_has_sent_them()
 -> Result<(), Violation> {
-    for seed in 0..3 {
+    for (seed, wipes) in (0..3).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (mut story, owed) = Story::with_a_large_result(seed)?;
         story.world.run_for(Duration::from_secs(5))?;
         story.world.switch_off(WORKER);
         story.world.run_for(Duration::from_secs(2))?;
-        story.world.epoch_may_change = true;
-        (0..3).for_each(|node| story.world.reclaim_after(node, Duration::ZERO));
+        story.reclaim_on_every_node(wipes);
         let mirrors = story.mirrors_of_all_nodes();
         story.world.switch_on(WORKER);
         story
@@ -325,8 +324,22 @@ fn a_worker_that_starts_after_a_reclaim_is_short_of_copies_until_it_has_sent_the
     Ok(())
 }
 
+impl Story {
+    fn reclaim_on_every_node(&mut self, wipes: bool) {
+        self.world.epoch_may_change |= wipes;
+        (0..3).for_each(|node| match wipes {
+            true => self.world.reclaim_after(node, Duration::ZERO),
+            false => self.world.reclaim_blobs(node),
+        });
+    }
+}
+
 #[test]
 fn a_worker_that_wakes_after_a_reclaim_sends_every_result_again() -> Result<(), Violation> {
+    [true, false].into_iter().try_for_each(wake_after_a_reclaim)
+}
+
+fn wake_after_a_reclaim(wipes: bool) -> Result<(), Violation> {
     let (mut story, _) = Story::with_a_large_result(0)?;
     for _ in 0..5 {
         story.send_job_of(3);
@@ -334,8 +347,7 @@ fn a_worker_that_wakes_after_a_reclaim_sends_every_result_again() -> Result<(), 
     }
     story.world[WORKER].paused_until = story.world.now + Duration::from_secs(3);
     story.world.run_for(Duration::from_secs(2))?;
-    story.world.epoch_may_change = true;
-    (0..3).for_each(|node| story.world.reclaim_after(node, Duration::ZERO));
+    story.reclaim_on_every_node(wipes);
     story.world.run_for(Duration::from_secs(90))?;
     let mirrors = story.mirrors_of_all_nodes();
     for owed in story.world.checker.owed_blobs(story.world.now) {

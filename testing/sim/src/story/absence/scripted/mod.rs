@@ -3,6 +3,7 @@
 mod copies;
 mod doubts;
 mod lies;
+mod reclaims;
 mod rounds;
 
 use super::{
