@@ -213,7 +213,7 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
     Address,
     /// Replace your key, keeping your workers, job keys and results. Run again to resume
     RotateKey,
-    /// Keep what is readable of a damaged list of jobs
+    /// Keep what is readable of a damaged list of jobs, and refill it from your workers
     Repair,
     /// Check the set-up and the connection, and say how to fix what is wrong
     Doctor {
@@ -322,7 +322,7 @@ impl Cli {
                 identity::print(Home::open(&Home::default_dir()?)?.address(), format).map(done)
             }
             Command::RotateKey => identity::rotate(format).await.map(done),
-            Command::Repair => identity::repair(format).map(done),
+            Command::Repair => identity::repair(format).await.map(done),
             Command::Doctor { dir } => doctor::run(dir, format).await,
             Command::Fleet(args) => with_client_for(wait, async |c| {
                 fleet::run(c, args, format).await.map_err(explain_fleet_lock)

@@ -33,8 +33,8 @@ pub mod transfers;
 
 pub use self::core::{Given, Observed, Observer, PlanError};
 pub use client::{
-    Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Rehearsal, Spec, Updates, Work, Worker,
-    seal_recovery, store, unseal_recovery,
+    Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Refill, Rehearsal, Spec, Updates, Work,
+    Worker, seal_recovery, store, unseal_recovery,
 };
 pub use error::{Error, Result, io_code};
 pub use fleet::{Fleet, FleetError, use_ticket};

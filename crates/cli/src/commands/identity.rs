@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use sealrun_client::Home;
+use sealrun_client::{Home, Refill};
 use sealrun_link::{LinkConfig, RelayUrl, UrlError};
 use sealrun_protocol::fleet::{Kind, Ticket};
 use sealrun_protocol::{Address, Invitation};
@@ -114,16 +114,35 @@ pub async fn rotate(format: Format) -> Result<()> {
     print(address, format)
 }
 
-pub fn repair(format: Format) -> Result<()> {
+pub async fn repair(format: Format) -> Result<()> {
     let lost = sealrun_client::repair(&Home::default_dir()?)?;
-    let message = match lost {
-        0 => "nothing was damaged".into(),
-        _ => format!(
-            "{lost} bytes could not be read. Jobs recorded there may have run: ask for them by \
-             WORKER/KEY, or ask the lab, before you repeat any that had no key"
-        ),
-    };
-    format.confirm(&json!({ "lost_bytes": lost }), message)
+    let refilled = super::with_client(async |client| Ok(client.refill().await?)).await;
+    let Refill { found_jobs, unreached } = refilled.with_context(|| {
+        format!("{lost} bytes could not be read, and the home is usable, but it was not refilled")
+    })?;
+    let mut lines = Vec::new();
+    if lost > 0 {
+        lines.push(format!(
+            "{lost} bytes could not be read. Jobs recorded there may have run: look at `sealrun \
+             jobs`, or ask the lab, before you repeat a single job that had no key"
+        ));
+    }
+    if found_jobs > 0 {
+        lines.push(format!(
+            "jobs that this home lacked, and now has from its workers: {found_jobs}"
+        ));
+    }
+    if lines.is_empty() {
+        lines.push("nothing was damaged".into());
+    }
+    if !unreached.is_empty() {
+        let names = Vec::from_iter(unreached.iter().map(|name| text::line(name))).join(", ");
+        lines.push(format!(
+            "these workers did not list their jobs, so run this again later: {names}"
+        ));
+    }
+    let json = json!({ "lost_bytes": lost, "found_jobs": found_jobs, "unreached": unreached });
+    format.confirm(&json, lines.join("\n"))
 }
 
 /// An address, alone on a line.

@@ -14,8 +14,10 @@ mod keys;
 mod left;
 mod logs;
 mod read_ahead;
+mod refill;
 mod results;
 mod retention;
+mod rows;
 mod sharing;
 mod sources;
 mod spool;
@@ -33,6 +35,7 @@ mod workers;
 
 pub use backups::{NoKeys, seal_recovery, unseal_recovery};
 pub use head_start::HeadStart;
+pub use refill::Refill;
 pub use sources::FileUrl;
 pub use submit::{Rehearsal, Spec};
 pub use updates::Updates;

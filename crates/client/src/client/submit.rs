@@ -18,6 +18,7 @@ use sealrun_protocol::{
     Address, BlobId, Hash, JobId,
     job::{Action, Blob, Params, Payload},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
+    row::Row,
     source::Source,
 };
 use sealrun_storage::on_thread;
@@ -63,6 +64,8 @@ pub struct Spec {
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
+    /// What the worker is to remember it by, if it has an intent and the worker knows rows.
+    pub row: Option<Row>,
     /// The input files for which that was chosen, as [`Client::identify`] found them. Any others are
     /// then an error, and not another job.
     pub contents: Option<Hash>,
@@ -429,6 +432,7 @@ impl Client {
             intent,
             wants_files: out.is_some(),
             spread: spec.spread,
+            row: spec.row,
             ..Draft::new(worker, Action::Run(task))
         };
         Ok(Outline { draft, files, urls, out })

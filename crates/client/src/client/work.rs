@@ -3,7 +3,7 @@
 use super::{Client, Spec, store::Transaction, submit::Outline};
 use crate::{
     Error, Result,
-    core::{Book, Draft, Fact, Reach, Record},
+    core::{Book, Draft, Fact, Record},
     transfers::packing,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -133,16 +133,6 @@ impl Client {
     /// Differs whenever the requests from other machines, boots or releases do.
     pub async fn digest_of_others(&self) -> Result<Hash> {
         self.look(|transaction| transaction.digest_of_others()).await
-    }
-
-    /// How far the jobs with these intents have come, for those that have one.
-    pub async fn reaches(&self, intents: Vec<Hash>) -> Result<HashMap<Hash, Reach>> {
-        self.look(move |transaction| {
-            intents.iter().try_for_each(|intent| transaction.recall_tagged(*intent))?;
-            let core = &transaction.state().core;
-            Ok(intents.into_iter().filter_map(|it| Some((it, core.book().reach(it)?))).collect())
-        })
-        .await
     }
 
     /// Those of the requests that this home has no record of making.

@@ -57,6 +57,7 @@ pub use objections::Objection;
 pub use plan::{Draft, Plan, PlanError};
 pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
 pub use repeats::Reach;
+pub use rows::{RowBook, RowJob};
 pub use seen::Given;
 
 use backlog::Backlog;

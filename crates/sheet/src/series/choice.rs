@@ -138,8 +138,7 @@ impl Rows {
         let (replaced, are_first) = (replaced(runs), runs.iter().all(Overlap::is_first));
         let mut rivals = BTreeMap::<_, BTreeMap<_, _>>::new();
         for run in runs.iter().filter(|it| !it.is_imported() && (are_first || self.is_nested(it))) {
-            let jobs = run.matches.iter().filter_map(|it| Some((it.row?, &run.run.rows[it.at])));
-            for (row, ran) in jobs.filter(|(_, ran)| !replaced.contains(&ran.intent)) {
+            for (row, ran) in run.shared_rows().filter(|(_, ran)| !replaced.contains(&ran.intent)) {
                 rivals.entry(row).or_default().insert(ran.intent, ran);
             }
         }
@@ -169,6 +168,11 @@ impl Rows {
 }
 
 impl Overlap {
+    /// The older is the lesser. Two machines can give the same number.
+    pub fn order(&self) -> (u64, u64) {
+        (self.file.number, self.run.wall_ms)
+    }
+
     pub fn is_first(&self) -> bool {
         self.run.is_first == Some(true)
     }
@@ -185,6 +189,11 @@ impl Overlap {
     /// Of the rows that both have.
     pub fn intents(&self) -> impl Iterator<Item = Hash> {
         self.matches.iter().filter(|it| it.row.is_some()).map(|it| self.run.rows[it.at].intent)
+    }
+
+    /// The sheet's rows that the run has too.
+    pub fn shared_rows(&self) -> impl Iterator<Item = (usize, &Ran)> {
+        self.matches.iter().filter_map(|it| Some((it.row?, &self.run.rows[it.at])))
     }
 
     pub fn describe(&self, jobs: &[Job]) -> String {

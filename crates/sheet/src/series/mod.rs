@@ -4,17 +4,22 @@
 //! *run* of a sheet: its rows, with the intent under which the client keeps each one's job. A sheet goes
 //! on unasked if none of those rows has run, or if one run was the last to have all that have, and the
 //! sheet still has all of that run's rows. Otherwise its user must choose.
+//!
+//! The home may have lost any of this, so the [workers] remember the rows too.
 
+mod begin;
 mod choice;
 mod runs;
 mod sent;
 mod upgrade;
+mod workers;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
-use sealrun_client::{PastRow, Work, core::Reach};
-use sealrun_protocol::{Hash, Rng};
+use sealrun_client::{PastRow, Work, core::RowBook};
+use sealrun_protocol::row::{Names, Past, Row};
+use sealrun_protocol::{Hash, JobId, Rng};
 use sealrun_storage::folder::Folder;
 
 use crate::Job;
@@ -22,6 +27,8 @@ use choice::{Overlap, Rows};
 use runs::{File, IMPORTED, Ran, Run, Runs};
 pub use sent::SentRows;
 use upgrade::Traces;
+use workers::Standings;
+pub use workers::row_names;
 
 /// How many earlier runs an error lists.
 const LISTED: usize = 10;
@@ -43,18 +50,38 @@ pub struct Attempt<'a> {
     pub path: String,
     pub wall_ms: u64,
     pub rerun: Rerun,
-    /// The client's word on the [contested](Series::contested) intents.
-    pub reaches: HashMap<Hash, Reach>,
+    /// Their [`row_names`].
+    pub names: Vec<Option<Names>>,
+    /// What the workers that have answered remember, by the row's index.
+    pub pasts: HashMap<usize, Past>,
+    /// The client's word on the intents [to look up](Series::to_look_up), and on the jobs of those pasts.
+    pub book: RowBook,
 }
 
 #[derive(Default)]
 pub struct Series {
     /// For each row without a key, the tag under which the client keeps its job.
     pub intents: Vec<Option<Hash>>,
+    /// And what its worker is told of it.
+    pub rows: Vec<Option<Row>>,
     /// How many of those rows have been run before.
     pub kept: usize,
     /// The runs by `--again` whose end will be this one's.
     open: Option<(Runs, Vec<File>)>,
+}
+
+impl<'a> Attempt<'a> {
+    /// Of which neither the client nor a worker has said anything yet.
+    pub fn new(jobs: &'a [Job], works: &'a [Option<Work>], rerun: Rerun) -> Self {
+        let (path, wall_ms, pasts, book) = Default::default();
+        Self { jobs, works, path, wall_ms, rerun, names: row_names(jobs, works), pasts, book }
+    }
+
+    /// The jobs that its pasts name.
+    pub fn past_jobs(&self) -> Vec<JobId> {
+        let own = self.pasts.values().filter_map(|it| it.own.filter(|own| *own != it.newest));
+        self.pasts.values().map(|it| it.newest).chain(own).collect()
+    }
 }
 
 impl Series {
@@ -79,8 +106,9 @@ impl Series {
         store.note_import(requests)
     }
 
-    /// The intents of the rows that have several, as after two machines have each begun the sheet.
-    pub fn contested(home: &dyn Folder, attempt: &Attempt) -> Result<Vec<Hash>> {
+    /// Each row's latest intents, and all of those that have rivals, as after two machines have each
+    /// begun the sheet.
+    pub fn to_look_up(home: &dyn Folder, attempt: &Attempt) -> Result<Vec<Hash>> {
         if attempt.works.iter().all(Option::is_none) {
             return Ok(Vec::new());
         }
@@ -89,14 +117,17 @@ impl Series {
         for file in store.files()? {
             earlier.extend(store.load(file)?.into_iter().filter_map(|run| rows.overlap(file, run)));
         }
+        earlier.sort_by_key(Overlap::order);
         let several = rows.rivals(&earlier).into_values().filter(|jobs| jobs.len() > 1);
-        Ok(several.flat_map(|jobs| jobs.into_keys()).collect())
+        let recent = workers::recent(&earlier, attempt.jobs.len()).into_iter().flatten();
+        Ok(several.flat_map(|jobs| jobs.into_keys()).chain(recent).collect())
     }
 
     /// The run is on disk before any of its jobs can be.
     pub fn join(home: &dyn Folder, attempt: &Attempt, rng: &mut Rng) -> Result<Self> {
         if attempt.works.iter().all(Option::is_none) {
-            return Ok(Self { intents: vec![None; attempt.jobs.len()], ..Self::default() });
+            let (intents, rows) = (vec![None; attempt.jobs.len()], vec![None; attempt.jobs.len()]);
+            return Ok(Self { intents, rows, ..Self::default() });
         }
         let (store, rows) = (Runs::of(home), Rows::of(attempt));
         let _lock = store.lock()?;
@@ -107,8 +138,8 @@ impl Series {
                 earlier.extend(rows.overlap(file, run));
             }
         }
-        // Two machines can give the same number.
-        earlier.sort_by_key(|it| (it.file.number, it.run.wall_ms));
+        earlier.sort_by_key(Overlap::order);
+        let standings = Standings::of(attempt, &earlier);
         let traces = Traces::of(home, attempt.jobs)?;
         let is_unfinished =
             |it: &&Overlap| it.run.is_open && (rows.is_nested(it) || it.run.path == attempt.path);
@@ -128,18 +159,30 @@ impl Series {
             "this sheet's last run with --again was not seen to end, and its jobs may have started. \
              Resume it without --again; after that, --again makes new jobs"
         );
-        let (kept, dropped) = match unsent.zip(inherited) {
+        let (mut kept, mut dropped) = match unsent.zip(inherited) {
             Some((unsent, kept)) => without_unsent(attempt, kept, &unsent.rows, is_in_doubt)?,
             None if is_again => (rows.assign([]), Vec::new()),
             None => (kept(attempt, &rows, &earlier, &traces)?, Vec::new()),
         };
+        standings.check(attempt)?;
+        dropped.extend(standings.outdated().filter_map(|row| Some(kept[row].take()?.intent)));
         let ran = |(index, work): (usize, &Option<Work>)| {
             let work = work.as_ref()?;
-            let ran = kept[index].cloned().unwrap_or_else(|| Ran::new(Hash(rng.bytes()), work));
+            let ran = kept[index].cloned().unwrap_or_else(|| Ran {
+                rule: (attempt.rerun == Rerun::Again).then(|| standings.rerun(index)),
+                ..Ran::new(Hash(rng.bytes()), work)
+            });
             Some(ran.spelt(work, Some(attempt.jobs[index].cells)))
         };
         let all = Vec::from_iter(attempt.works.iter().enumerate().map(ran));
         let intents = Vec::from_iter(all.iter().map(|it| Some(it.as_ref()?.intent)));
+        let told = all.iter().zip(&attempt.names).enumerate().map(|(index, (ran, names))| {
+            Some(Row {
+                names: (*names)?,
+                rule: standings.rule(index, ran.as_ref()?, attempt.rerun),
+            })
+        });
+        let told = Vec::from_iter(told);
 
         // An earlier run that has become this one needs no record of its own.
         let own = HashSet::<_>::from_iter(intents.iter().flatten());
@@ -171,7 +214,9 @@ impl Series {
             open.extend(is_open.then_some(file));
             merged.iter().for_each(|it| store.remove(it.file));
         }
-        Ok(Self { intents, kept: kept.iter().flatten().count(), open: Some((store, open)) })
+        let has_run = |&row: &usize| kept[row].is_some() || !is_again && standings.has_run(row);
+        let kept = (0..kept.len()).filter(has_run).count();
+        Ok(Self { intents, rows: told, kept, open: Some((store, open)) })
     }
 
     /// Lets `--again` begin another.
@@ -215,7 +260,7 @@ fn kept<'a>(
     let continued = choice::continued(earlier);
     let own = continued.filter(|run| !run.is_imported());
     let mut kept = own.map_or_else(|| rows.assign(earlier), |run| rows.assign([run]));
-    let is_overtaken = rows.prefer_sent(&mut kept, earlier, &attempt.reaches);
+    let is_overtaken = rows.prefer_sent(&mut kept, earlier, &attempt.book.reaches);
     let new =
         attempt.jobs.iter().zip(&kept).filter(|(job, ran)| job.key.is_none() && ran.is_none());
     let new = Vec::from_iter(new.map(|(job, _)| job));

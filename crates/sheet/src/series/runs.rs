@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use minicbor::{Decode, Encode};
 use sealrun_client::Work;
 use sealrun_protocol::job_key::{Case, form};
+use sealrun_protocol::row::Rule;
 use sealrun_protocol::{Address, Hash, codec};
 use sealrun_storage::checksum::{self, crc32_le};
 use sealrun_storage::folder::{Folder, unless_missing};
@@ -69,6 +70,9 @@ pub struct Ran {
     /// For an imported row, its [`Work::meaning`], which the plates of one template share.
     #[n(2)]
     pub values: Option<Hash>,
+    /// For a row that `--again` gave this intent, which may be sent only when the sheet is resumed.
+    #[n(3)]
+    pub rule: Option<Rule>,
 }
 
 impl Runs {
@@ -183,7 +187,7 @@ impl Run {
 
 impl Ran {
     pub fn new(intent: Hash, work: &Work) -> Self {
-        Self { intent, names: vec![names(work.meaning, work)[0]], values: None }
+        Self { intent, names: vec![names(work.meaning, work)[0]], values: None, rule: None }
     }
 
     /// Adds the work's spellings, and those in `more`.

@@ -2,6 +2,7 @@
 //!
 //! The outbox says that too, but it grows, so a tool that synchronises the home can put a shorter copy
 //! back, or bring a run's record first. A row whose request is missing would then pass for an unsent one.
+//! Only the rows that their workers do not remember are listed: those sent by, or to, 0.5.0 and earlier.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -47,9 +48,9 @@ impl<'a> SentRows<'a> {
     }
 
     /// The outbox has these already, so they go on even if this cannot be written.
-    pub fn add(&mut self, sent: &[(usize, JobId)]) {
-        let is_new = |it: &&(usize, JobId)| self.intents[it.0].is_some() && !self.jobs.contains(it);
-        let new = Vec::from_iter(sent.iter().filter(is_new).copied());
+    pub fn add(&mut self, sent: impl Iterator<Item = (usize, JobId)>) {
+        let is_new = |it: &(usize, JobId)| self.intents[it.0].is_some() && !self.jobs.contains(it);
+        let new = Vec::from_iter(sent.filter(is_new));
         let pairs = new.iter().filter_map(|&(row, job)| Some((self.intents[row]?, job)));
         let mut bytes = Vec::new();
         codec::append(&Vec::from_iter(pairs), &mut bytes);

@@ -47,7 +47,8 @@ pub fn runs(past: Vec<Vec<PastRow>>) -> Vec<Run> {
                 PastRow::Keyless(intent, works) if intents.insert(intent) => {
                     let names = |work| Ran::new(intent, work).spelt(work, None).names;
                     let values = works.first().map(|work| work.meaning);
-                    let ran = Ran { intent, names: works.iter().flat_map(names).collect(), values };
+                    let names = works.iter().flat_map(names).collect();
+                    let ran = Ran { intent, names, values, rule: None };
                     let number = *above.entry(ran.names[0]).and_modify(|it| *it += 1).or_insert(0);
                     if let Some((at, job)) =
                         lasts.insert((ran.names[0], number), (runs.len(), intent))

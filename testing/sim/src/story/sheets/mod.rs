@@ -17,10 +17,14 @@ use sealrun_protocol::{
     Hash,
     job::{Action, State},
     message::{ClientMessage, ParamInfo, WorkerMessage},
+    row::Past,
 };
-use sealrun_sheet::{Attempt, Catalogue, Columns, Job, Known, Rerun, Series};
+use sealrun_sheet::{Attempt, Catalogue, Columns, Job, Known, Rerun, Series, row_names};
 use sealrun_worker::Command;
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+};
 
 const ASSAY: &str = r#"
 tasks.assay.command = ["/assay", "{n}", "--mode={mode}", "{fast}", "{region}", "{volume}"]
@@ -42,6 +46,8 @@ struct Lab {
     params: Vec<ParamInfo>,
     /// For each command, how many jobs are meant to have it.
     meant: BTreeMap<Vec<String>, usize>,
+    /// What the worker has said of the sheet's rows, if it has been asked.
+    pasts: HashMap<usize, Past>,
 }
 
 #[derive(Parser)]
@@ -62,11 +68,17 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
         (0..usize::from(edits)).for_each(|_| lab.add_row(keyed_percent));
         if lab.story.world.dice.percent(20) {
             lab.forget_runs();
+        } else if lab.story.world.dice.percent(30) {
+            lab.lose_rows();
         }
         lab.run_to_the_end(Rerun::Unspecified)?;
     }
     lab.mean_each_row(|sample| !sample.has_key);
     lab.run_to_the_end(Rerun::Again)?;
+    if lab.story.world.dice.percent(30) {
+        lab.lose_rows();
+        lab.run_to_the_end(Rerun::Unspecified)?;
+    }
     lab.narrow_the_task()?;
     Ok(lab.story.world.report)
 }
@@ -80,8 +92,8 @@ impl Lab {
         story.calm()?;
         story.world.add_setting(0, ASSAY);
         story.calm()?;
-        let (samples, params, meant) = Default::default();
-        Ok(Self { story, samples, path: "/a.csv".into(), params, meant })
+        let (samples, params, meant, pasts) = Default::default();
+        Ok(Self { story, samples, path: "/a.csv".into(), params, meant, pasts })
     }
 
     /// With it may come a replicate, and a row that is commented out.
@@ -104,6 +116,14 @@ impl Lab {
         disk.mend();
         let runs = disk.folder("home").child("sheets-2");
         runs.remove_all().and_then(|()| runs.sync_names()).expect("the disk is mended");
+    }
+
+    /// The home can then tie no row to a job, like one that has been restored from a backup.
+    fn lose_rows(&mut self) {
+        self.forget_runs();
+        self.story.world.report.count("sheet: its home lost its rows");
+        let home = self.story.world.clients[0].disk.folder("home");
+        Series::import(&*home, Hash::default(), Vec::new()).expect("the disk is mended");
     }
 
     fn mean_each_row(&mut self, is_meant: impl Fn(&Sample) -> bool) {
@@ -136,6 +156,7 @@ impl Lab {
             let file = file::save(&self.samples, None, &mut self.story.world.dice);
             let unread = |why| Violation { promise: Promise::Progress, what: why };
             let rows = self.read(&file)?.map_err(unread)?;
+            self.ask_about(&rows)?;
             let world = &mut self.story.world;
             let crashes = world.dice.percent(50);
             if crashes {
@@ -181,31 +202,46 @@ impl Lab {
         Ok(checked.map(|it| it.jobs).map_err(|problems| problems[0].to_string()))
     }
 
-    fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
-        let world = &mut self.story.world;
-        let (home, worker) = (&*world.clients[0].disk.folder("home"), world.worker.address());
-        let plain = |row: &Job| Draft {
-            params: row.params.clone(),
-            key: row.key.clone(),
-            ..Draft::new(worker, Action::Run(row.task.clone()))
-        };
+    fn works(&self, rows: &[Job]) -> Vec<Option<Work>> {
         let work =
             |row: &Job| row.key.is_none().then(|| Work::new("lab", &plain(row), &self.params));
-        let works = &Vec::from_iter(rows.iter().map(work));
+        rows.iter().map(work).collect()
+    }
+
+    /// For the next [`Self::submit`]. Without this, that goes on as if the worker were off.
+    fn ask_about(&mut self, rows: &[Job]) -> Result<(), Violation> {
+        let names = row_names(rows, &self.works(rows)).into_iter().enumerate();
+        let (indexes, names): (Vec<_>, _) = names.filter_map(|(at, it)| Some((at, it?))).unzip();
+        let question = ClientMessage::Rows(self.story.world.dice.u64(), names);
+        let WorkerMessage::Rows(_, Some(pasts)) = self.story.ask(0, &question)? else {
+            return require(false, Promise::Progress, "the worker does not list its rows");
+        };
+        self.pasts =
+            indexes.into_iter().zip(pasts).filter_map(|(at, it)| Some((at, it?))).collect();
+        Ok(())
+    }
+
+    fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
+        let (works, world) = (&self.works(rows), &mut self.story.world);
+        let home = &*world.clients[0].disk.folder("home");
         if Series::lacks_runs(home, Hash::default()).map_err(|error| error.to_string())? {
             let past = world.run_command(0, |it| it.past_rows()).map_err(|it| it.to_string())?;
             Series::import(home, Hash::default(), past).map_err(|error| error.to_string())?;
         }
-        let (path, reaches) = (self.path.clone(), Default::default());
-        let attempt = Attempt { jobs: rows, works, path, wall_ms: 0, rerun, reaches };
+        let (path, pasts) = (self.path.clone(), std::mem::take(&mut self.pasts));
+        let mut attempt = Attempt { path, pasts, ..Attempt::new(rows, works, rerun) };
+        let intents = Series::to_look_up(home, &attempt).map_err(|error| error.to_string())?;
+        let book = world.run_command(0, |it| it.row_book(&intents, &attempt.past_jobs()));
+        attempt.book = book.map_err(|error| error.to_string())?;
         let series = Series::join(home, &attempt, &mut world.dice.rng());
         let series = series.map_err(|error| error.to_string())?;
-        let draft = |(row, intent): (&Job, &Option<Hash>)| Draft {
+        let draft = |(index, row): (usize, &Job)| Draft {
             again: rerun == Rerun::Again || row.key.is_none(),
-            intent: *intent,
+            intent: series.intents[index],
+            row: series.rows[index],
             ..plain(row)
         };
-        let drafts = Vec::from_iter(rows.iter().zip(&series.intents).map(draft));
+        let drafts = Vec::from_iter(rows.iter().enumerate().map(draft));
         // The running client has every job in its book. A new process must search history.
         let is_saved = match world.dice.percent(50) {
             true => world.run_command(0, |it| it.save(drafts)).is_ok(),
@@ -269,6 +305,11 @@ impl Lab {
         }
         require(warned == Some(large), Promise::Truth, "a reload's warning has the wrong count")
     }
+}
+
+fn plain(row: &Job) -> Draft {
+    let (params, key) = (row.params.clone(), row.key.clone());
+    Draft { params, key, ..Draft::new(row.address, Action::Run(row.task.clone())) }
 }
 
 #[test]
@@ -426,7 +467,8 @@ fn machines_that_synchronise_a_home_keep_each_others_runs() -> Result<(), Violat
             let works = &Vec::from_iter(works);
             let decided = |intent: &Hash| (*intent, sealrun_client::core::Reach::Decided);
             let reaches = sent.borrow().iter().flatten().map(decided).collect();
-            let attempt = Attempt { jobs, works, path: String::new(), wall_ms: 0, rerun, reaches };
+            let mut attempt = Attempt::new(jobs, works, rerun);
+            attempt.book.reaches = reaches;
             let series = Series::join(&*homes[machine], &attempt, &mut dice.rng()).ok()?;
             series.finish();
             Some(series.intents)

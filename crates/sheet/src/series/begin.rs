@@ -1,0 +1,35 @@
+//! Gathers what a client and its workers know, for a [`Series`] to begin.
+
+use anyhow::Result;
+use sealrun_client::{Client, Spec};
+use sealrun_protocol::{Now, Rng};
+use sealrun_storage::folder::RealFolder;
+
+use super::{Attempt, Series};
+
+impl Series {
+    /// Chooses each row's job and records the run. It sends no request.
+    pub async fn begin(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
+        let home = &*RealFolder::at(client.home().dir());
+        if attempt.works.iter().any(Option::is_some) {
+            let requests = client.digest_of_others().await?;
+            if Self::lacks_runs(home, requests)? {
+                Self::import(home, requests, client.past_rows().await?)?;
+            }
+            let mut rows = Vec::new();
+            for (index, (job, names)) in attempt.jobs.iter().zip(&attempt.names).enumerate() {
+                rows.extend(names.map(|names| (index, job.address, names)));
+            }
+            attempt.pasts = client.ask_about_rows(rows.into_iter()).await;
+            let intents = Self::to_look_up(home, &attempt)?;
+            attempt.book = client.row_book(intents, attempt.past_jobs()).await?;
+        }
+        attempt.wall_ms = Now::system().wall_ms;
+        Self::join(home, &attempt, &mut Rng::system())
+    }
+
+    /// Makes a spec that of the row with this index.
+    pub fn mark(&self, index: usize, spec: Spec) -> Spec {
+        Spec { intent: self.intents[index].map(|it| it.0), row: self.rows[index], ..spec }
+    }
+}

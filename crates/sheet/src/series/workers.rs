@@ -1,0 +1,163 @@
+//! Adds what the workers remember to what the home does.
+//!
+//! A worker's job counts here only if it is *foreign*: no run that the home has recorded accounts for
+//! it. The home knows more about the others, such as which plate each belongs to. Whatever is missed
+//! here, the worker still judges each request by its [`Rule`].
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use anyhow::{Result, bail};
+use sealrun_client::{Work, core::RowJob};
+use sealrun_protocol::job_key::{Case, form};
+use sealrun_protocol::row::{Names, Past, Rule};
+use sealrun_protocol::{Hash, JobId, RowName};
+
+use super::choice::Overlap;
+use super::runs::{Ran, names};
+use super::{Attempt, Rerun};
+use crate::Job;
+
+/// How many of a row's latest intents are looked up. A daily control has thousands.
+const RECENT: usize = 3;
+
+/// How each row stands, by its index.
+pub struct Standings(Vec<Standing>);
+
+#[derive(Default)]
+struct Standing {
+    /// The latest job that the home has for it.
+    last: Option<RowJob>,
+    past: Option<Past>,
+    is_newest_foreign: bool,
+    /// An `--again` of this very sheet has made a foreign job.
+    has_foreign_rerun: bool,
+}
+
+/// What the workers know each row without a key by. Workers store these, so they must never change.
+pub fn row_names(jobs: &[Job], works: &[Option<Work>]) -> Vec<Option<Names>> {
+    let mut above = HashMap::new();
+    let mut numbered = |way: Hash, work: &Work| {
+        let [name, _] = names(way, work);
+        let number: u64 = *above.entry(name).and_modify(|it| *it += 1).or_insert(0);
+        RowName::from(Hash::labelled("sealrun/1/row", &[&name.0, &number.to_be_bytes()]))
+    };
+    let mut both = |work: Work| (numbered(work.spellings[1], &work), numbered(work.meaning, &work));
+    let rows = Vec::from_iter(works.iter().map(|work| work.map(&mut both)));
+    let keyed = jobs.iter().filter_map(|job| {
+        let key = form(job.key.as_ref()?, Case::Kept);
+        Some(Hash::labelled("sealrun/1/row/keyed", &[&job.address.0, key.as_bytes()]).into())
+    });
+    let all = BTreeSet::from_iter(rows.iter().flatten().map(|it| it.0).chain(keyed));
+    let all = Vec::from_iter(all.into_iter().flat_map(|it: RowName| it.0));
+    let sheet = Hash::labelled("sealrun/1/row/sheet", &[&all]).into();
+    rows.into_iter().map(|row| row.map(|(given, meant)| Names { given, meant, sheet })).collect()
+}
+
+/// Each row's latest intents. `earlier` is oldest first.
+pub fn recent(earlier: &[Overlap], rows: usize) -> Vec<Vec<Hash>> {
+    let mut recent = vec![Vec::new(); rows];
+    for (row, ran) in earlier.iter().rev().flat_map(Overlap::shared_rows) {
+        if recent[row].len() < RECENT && !recent[row].contains(&ran.intent) {
+            recent[row].push(ran.intent);
+        }
+    }
+    recent
+}
+
+impl Standings {
+    pub fn of(Attempt { jobs, pasts, book, .. }: &Attempt, earlier: &[Overlap]) -> Self {
+        let recorded = || earlier.iter().flat_map(|it| &it.run.rows).filter(|_| !pasts.is_empty());
+        let intents = HashSet::<_>::from_iter(recorded().map(|ran| ran.intent));
+        let followed = recorded().filter_map(|ran| match ran.rule {
+            Some(Rule::After(job)) => job,
+            _ => None,
+        });
+        let known = HashSet::<_>::from_iter(book.jobs.values().map(|it| it.job).chain(followed));
+        let is_foreign = |job: JobId| {
+            !known.contains(&job) && book.intents.get(&job).is_none_or(|it| !intents.contains(it))
+        };
+        let standing = |(row, recent): (usize, Vec<Hash>)| {
+            let (jobs, past) =
+                (recent.iter().rev().filter_map(|it| book.jobs.get(it)), pasts.get(&row));
+            Standing {
+                last: jobs.max_by_key(|it| it.made_ms).copied(),
+                past: past.copied(),
+                is_newest_foreign: past.is_some_and(|it| is_foreign(it.newest)),
+                has_foreign_rerun: past
+                    .is_some_and(|it| it.is_rerun && it.own.is_some_and(is_foreign)),
+            }
+        };
+        Self(recent(earlier, jobs.len()).into_iter().enumerate().map(standing).collect())
+    }
+
+    /// Fails if the user has yet to choose, or might repeat an `--again` that the home has not seen.
+    pub fn check(&self, Attempt { jobs, rerun, .. }: &Attempt) -> Result<()> {
+        let stops = |it: &Standing| match rerun {
+            Rerun::Again => it.has_foreign_rerun,
+            Rerun::Resume => false,
+            Rerun::Unspecified => {
+                let is_others = it.past.is_some_and(|past| past.own != Some(past.newest));
+                it.is_newest_foreign && is_others && it.last.is_none()
+            }
+        };
+        let mut stopped = self.0.iter().zip(*jobs).filter(|(it, _)| stops(it));
+        let Some((Standing { past: Some(past), .. }, Job { row, worker, .. })) = stopped.next()
+        else {
+            return Ok(());
+        };
+        let rows = match stopped.count() {
+            0 => format!("row {row}"),
+            more => format!("row {row} and {more} more"),
+        };
+        match past.own.filter(|_| *rerun == Rerun::Again) {
+            Some(job) => bail!(
+                "this sheet has been run with --again on another machine, or before this home lost \
+                 files, and its jobs may have started: {rows}, as job {job:.12} on {worker}. Resume \
+                 it without --again; after that, --again makes new jobs"
+            ),
+            None => bail!(
+                "some rows without keys have been run before, and may have started:\n  {rows}, as \
+                 job {:.12} on {worker}, in another sheet or another version of this one, which this \
+                 home has no record of\n--resume keeps their jobs; --again runs them a second time. \
+                 If one is new work, such as this plate's control, give it a key",
+                past.newest
+            ),
+        }
+    }
+
+    /// The rows whose jobs in the home an `--again` has replaced. A pending one gets its own answer.
+    pub fn outdated(&self) -> impl Iterator<Item = usize> {
+        let is_outdated = |it: &Standing| it.has_foreign_rerun && !it.is_pending();
+        self.0.iter().enumerate().filter(move |(_, it)| is_outdated(it)).map(|(row, _)| row)
+    }
+
+    /// Whether the worker has a job of this sheet for the row.
+    pub fn has_run(&self, row: usize) -> bool {
+        self.0[row].past.is_some_and(|it| it.own.is_some())
+    }
+
+    /// For `--again`. Two machines that know of the same jobs name the same one.
+    pub fn rerun(&self, row: usize) -> Rule {
+        let it = &self.0[row];
+        let newest = it.past.map(|past| past.newest).filter(|_| !it.is_pending());
+        Rule::After(newest.or(it.last.map(|last| last.job)))
+    }
+
+    /// For the row's request, if it needs one.
+    pub fn rule(&self, row: usize, ran: &Ran, rerun: Rerun) -> Rule {
+        let it = &self.0[row];
+        // The home has weighed the row's other jobs, and has given it none of them.
+        let is_weighed = !it.is_newest_foreign && (it.past.is_some() || it.last.is_some());
+        ran.rule.unwrap_or(match rerun {
+            _ if is_weighed || it.has_foreign_rerun && it.last.is_some() => Rule::Own,
+            Rerun::Resume => Rule::Resume,
+            _ => Rule::First,
+        })
+    }
+}
+
+impl Standing {
+    fn is_pending(&self) -> bool {
+        self.last.is_some_and(|it| it.is_pending)
+    }
+}
