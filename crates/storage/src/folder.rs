@@ -28,13 +28,10 @@ pub trait Folder: Send + Sync {
     /// also differ after a reboot.
     fn instance(&self) -> io::Result<String>;
 
-    /// A short note that is in none of this folder's files, and that no copy of it has.
+    /// A short note of release 0.5.0's that is in none of this folder's files, and that no copy of it has.
     fn memo(&self) -> Option<Vec<u8>> {
         None
     }
-
-    /// It is not synced, and not every system can keep one.
-    fn set_memo(&self, _bytes: &[u8]) {}
 
     /// Differs after any change of its names. `None` if that cannot be promised.
     fn stamp(&self) -> io::Result<Option<SystemTime>>;
@@ -96,9 +93,6 @@ pub trait OpenFile: Send {
 
     /// Tries to date the file so that any other passes for newer.
     fn date_back(&self) {}
-
-    /// Tries to date the file so that it passes for newer than any that was only written.
-    fn date_ahead(&self) {}
 }
 
 /// How a call reaches the disk.
@@ -164,11 +158,6 @@ impl Folder for RealFolder {
         os::memo(&self.0).ok()
     }
 
-    #[cfg(unix)]
-    fn set_memo(&self, bytes: &[u8]) {
-        let _ = os::set_memo(&self.0, bytes);
-    }
-
     fn stamp(&self) -> io::Result<Option<SystemTime>> {
         os::stamp(&self.0)
     }
@@ -227,10 +216,6 @@ impl OpenFile for File {
     fn date_back(&self) {
         // 1985, which every file system can store.
         let _ = self.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(500_000_000));
-    }
-
-    fn date_ahead(&self) {
-        let _ = self.set_modified(SystemTime::now() + Duration::from_secs(10 * 365 * 86_400));
     }
 
     fn size(&self) -> io::Result<u64> {

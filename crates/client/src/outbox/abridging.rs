@@ -50,7 +50,6 @@ impl Locked<'_> {
             if is_shorter && !scan.is_torn {
                 copies::remove(dir, &name);
                 Segment::abridge(dir, &name, body)?;
-                copies::date_ahead(dir, &name);
                 survey.note_final(&name, segment::Extent::of(dir, &name)?);
                 index::sweep(dir, |segment, _| segment == name.to_string());
             }

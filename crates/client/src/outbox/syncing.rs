@@ -45,10 +45,9 @@ impl Outbox {
             Ok(file) => Extent::up_to(&*file, content.len).is_ok_and(|it| it == extent),
             Err(error) => lacks_descriptors(&error),
         };
-        let mut is_durable = true;
         if is_in(&old) && dir.rename(&old, &new).is_ok() && is_in(&new) {
             // The records are durable under either name, and can no longer be taken back.
-            is_durable = dir.sync_names().is_ok();
+            let _ = dir.sync_names();
             segment.note_name(&new);
             // Under Wine, a file that was open during its rename cannot tell its size.
             dir.edit(&new).into_iter().for_each(|file| segment.file = file);
@@ -59,9 +58,6 @@ impl Outbox {
             *segment = Segment::new(dir, &new, copy.at(&segment.path)?);
         }
         dir.note_rename(name, new);
-        if is_durable {
-            self.note_written();
-        }
         Ok(())
     }
 }

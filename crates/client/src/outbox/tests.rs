@@ -86,12 +86,10 @@ fn assert_all_damage_shows(dir: &TempDir, path: &Path, bytes: &[u8]) {
 fn a_tail_torn_at_any_byte_heals() {
     let (dir, path, before) = filled(&[request(1)]);
     let tail = segment::frames(&[request(2)]);
-    let memo = folder(&dir).memo().unwrap_or_default();
     for cut in 0..tail.len() {
         for padding in [0, 64] {
             fs::rename(segment_path(dir.path(), 1), &path).unwrap();
             fs::remove_dir_all(dir.path().join("copies")).unwrap();
-            folder(&dir).set_memo(&memo);
             fs::write(&path, [&before, &tail[..cut], &vec![0; padding]].concat()).unwrap();
             lock(&mut Outbox::open(dir.path(), Default::default()).unwrap())
                 .append(&[request(3)])

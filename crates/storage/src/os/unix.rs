@@ -97,10 +97,6 @@ pub(crate) fn memo(dir: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes[..len].into())
 }
 
-pub(crate) fn set_memo(dir: &Path, bytes: &[u8]) -> io::Result<()> {
-    Ok(rustix::fs::setxattr(dir, memo_name(dir)?, bytes, rustix::fs::XattrFlags::empty())?)
-}
-
 /// `cp -a` copies attributes, so each folder's has a name of its own.
 fn memo_name(dir: &Path) -> io::Result<String> {
     birth(dir).map(|(inode, born_ns)| format!("user.sealrun.{inode:x}.{born_ns:x}"))
