@@ -30,8 +30,8 @@ from ._errors import (
     Unknown,
     Unreachable,
 )
-from ._operations import verify
-from ._types import History, Job, LogChunk, Param, Source, Spec, State, Task, Worker
+from ._operations import repair, verify
+from ._types import History, Job, LogChunk, Param, Repair, Source, Spec, State, Task, Worker
 
 __all__ = [
     "AlreadyOpen",
@@ -58,6 +58,7 @@ __all__ = [
     "Param",
     "PartlySent",
     "Refused",
+    "Repair",
     "ResultWarning",
     "Source",
     "Spec",
@@ -66,5 +67,6 @@ __all__ = [
     "Unknown",
     "Unreachable",
     "Worker",
+    "repair",
     "verify",
 ]

@@ -61,6 +61,7 @@ class Client(BaseClient):
     submit = _one(_operations.submit)
     run = _one(_operations.run)
     submit_many = _one(_operations.submit_many)
+    batch = _one(_operations.batch)
     attach = _one(_operations.attach)
     wait = _one(_operations.wait)
     cancel = _one(_operations.cancel)

@@ -14,8 +14,19 @@ from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from ._errors import NotYetKnown, PartlySent, ResultWarning, translated
-from ._types import History, Job, LogChunk, Params, Seconds, Spec, Worker, parse_job, parse_worker
+from ._errors import Error, NotYetKnown, PartlySent, ResultWarning, translated
+from ._types import (
+    History,
+    Job,
+    LogChunk,
+    Params,
+    Repair,
+    Seconds,
+    Spec,
+    Worker,
+    parse_job,
+    parse_worker,
+)
 
 T = TypeVar("T")
 Folder = str | os.PathLike[str]
@@ -49,6 +60,13 @@ def verify(proof: Mapping[str, Any] | str, folder: Folder | None = None) -> Job:
     text = proof if isinstance(proof, str) else json.dumps(dict(proof))
     with translated():
         return parse_job(json.loads(_native.verify(text, folder)))
+
+
+def repair(home: Folder | None = None) -> Repair:
+    """Keeps what is readable of a home's list of jobs, and adds those that its workers still keep."""
+    with translated():
+        lost_bytes, refill = json.loads(_native.repair(home))
+    return Repair(lost_bytes, **refill)
 
 
 class BaseClient:
@@ -132,16 +150,44 @@ def submit_many(
     A request that takes files from another is saved only once that has its receipt. If it cannot
     be, `PartlySent` is raised.
     """
+    call = self._native.submit_many([_spec(s) for s in specs], _duration(timeout))
+    return One(call, lambda data: _all_sent(data, "some have no receipt"))
 
-    def read(data: tuple[list[str], bool, str | None]) -> list[str]:
-        ids, is_late, unsaved = data
-        if is_late:
-            raise NotYetKnown(unsaved or "the requests are saved, but some have no receipt", ids)
-        if unsaved:
-            raise PartlySent(unsaved, ids)
-        return ids
 
-    return One(self._native.submit_many([_spec(s) for s in specs], _duration(timeout)), read)
+def batch(
+    self: BaseClient,
+    specs: Iterable[Spec],
+    *,
+    again: bool = False,
+    resume: bool = False,
+    timeout: Seconds | None = None,
+) -> One[list[str]]:
+    """Runs the specs as a sample sheet, and returns their IDs, in order, once all are over.
+
+    Unlike with `submit_many`, the same call gives the same jobs, with keys or without, even from
+    another machine. If the list has changed, or shares a spec without a key with another, it raises
+    an `Error` with the code "bad_sheet". Then `resume` keeps the earlier jobs, and `again` runs
+    every spec without a key anew. If any has `leave`, it returns when `submit_many` would.
+    """
+
+    def read(data: Any) -> list[str]:
+        if isinstance(data, str):
+            error = Error(f"no job was sent: {data}")
+            error.code = "bad_sheet"
+            raise error
+        return _all_sent(data, "some jobs are not known to be over")
+
+    call = self._native.batch([_spec(s) for s in specs], again, resume, _duration(timeout))
+    return One(call, read)
+
+
+def _all_sent(data: tuple[list[str], bool, str | None], lack: str) -> list[str]:
+    ids, is_late, unsaved = data
+    if is_late:
+        raise NotYetKnown(unsaved or f"the requests are saved, but {lack}", ids)
+    if unsaved:
+        raise PartlySent(unsaved, ids)
+    return ids
 
 
 def attach(self: BaseClient, job: Reference) -> One[Job]:

@@ -209,6 +209,18 @@ class History:
     """The workers that did not answer, and whose jobs are missing."""
 
 
+@dataclass(frozen=True)
+class Repair:
+    """What `repair` has done."""
+
+    lost_bytes: int
+    """Of the home's list of jobs, which could not be read."""
+    found_jobs: int
+    """How many jobs the home had lacked, and now has from its workers."""
+    unreached: list[str]
+    """The workers that did not list their jobs."""
+
+
 _JOB_FIELDS = [each.name for each in fields(Job)]
 _JOB_TIMES = [each.name for each in fields(Job) if each.type == "datetime | None"]
 

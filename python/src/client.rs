@@ -1,9 +1,11 @@
 //! The Rust client's methods, each as a [`Call`] or a [`Feed`].
 
 use crate::call::{Call, Feed, Item, failure, lock, plain_failure};
+use crate::sheet;
 use pyo3::{exceptions::PyValueError, prelude::*};
 use sealrun_client::{self as rust, Error, Home, Proof, Result};
 use sealrun_protocol::{JobId, job::Params, message::Stream};
+use sealrun_sheet::Rerun;
 use serde::Serialize;
 use serde_json::json;
 use std::{env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
@@ -38,6 +40,23 @@ pub fn verify(py: Python<'_>, proof: &str, dir: Option<PathBuf>) -> PyResult<Ite
     let proof: Proof =
         serde_json::from_str(proof).map_err(|e| failure(Error::BadProof(e.to_string())))?;
     py.detach(|| proof.verify(dir.as_deref())).map(|job| Item::json(&job)).map_err(failure)
+}
+
+/// Makes a home usable again, and refills it from its workers.
+#[pyfunction]
+pub fn repair(py: Python<'_>, home: Option<PathBuf>) -> PyResult<Item> {
+    let home = home.map_or_else(Home::default_dir, Ok).map_err(failure)?;
+    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let work = async {
+        let lost_bytes = rust::repair(&home)?;
+        let client = rust::Client::open(&home).await?;
+        let refill = client.refill().await;
+        client.close().await?;
+        Ok((lost_bytes, refill?))
+    };
+    let repaired = py.detach(|| runtime.block_on(work));
+    runtime.shutdown_background();
+    repaired.map(|it| Item::json(&it)).map_err(failure)
 }
 
 #[pymethods]
@@ -104,34 +123,38 @@ impl Client {
 
     /// Gives the IDs, whether time ran out, and why not all were saved, if so.
     fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
-        let leaves = Vec::from_iter(specs.iter().map(|spec| spec.7));
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<_>>>()?;
+        self.call_for(limit, |client| async move { submit_all(&client, specs).await })
+    }
+
+    /// Gives the same once the jobs are over, or else the text of what stops the sheet.
+    fn batch(
+        &self,
+        specs: Vec<Spec>,
+        again: bool,
+        resume: bool,
+        limit: Option<Duration>,
+    ) -> PyResult<Call> {
+        let specs =
+            specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<rust::Spec>>>()?;
+        let rerun = match (again, resume) {
+            (true, true) => return Err(PyValueError::new_err("say `again` or `resume`, not both")),
+            (true, _) => Rerun::Again,
+            (_, true) => Rerun::Resume,
+            _ => Rerun::Unspecified,
+        };
         self.call_for(limit, |client| async move {
-            let (leaves, ids, unsaved) = match client.submit_many(specs).await {
-                Err(ref error @ Error::PartlySent { ref sent, .. }) => {
-                    let (leaves, ids) = sent.iter().map(|(at, id)| (leaves[*at], *id)).unzip();
-                    (leaves, ids, Some(error.to_string()))
-                }
-                ids => (leaves, ids?, None),
+            let leaves = specs.iter().any(|spec| spec.leave);
+            let (series, specs) = match sheet::begin(&client, specs, rerun).await? {
+                Ok(begun) => begun,
+                Err(why) => return Ok(json!(why)),
             };
-            let mut answered = 0;
-            let receipts = async {
-                let to_leave = ids.iter().zip(&leaves).filter(|(_, leaves)| **leaves);
-                let to_leave = Vec::from_iter(to_leave.map(|(id, _)| *id));
-                let mut left = client.leave_many(&to_leave).await?;
-                while left.next().await.transpose()?.is_some() {}
-                while let Some(id) = ids.get(answered) {
-                    // Their worker may be off, which is then why the others were not saved.
-                    if !leaves[answered] && unsaved.is_none() {
-                        client.accepted(*id).await?;
-                    }
-                    answered += 1;
-                }
-                Ok(())
-            };
-            within(client.time_left(), receipts).await?;
-            let is_late = answered < ids.len() || unsaved.is_some() && client.is_late();
-            Ok((ids, is_late, unsaved))
+            let (ids, mut is_late, unsaved) = submit_all(&client, specs).await?;
+            if !leaves && !is_late && unsaved.is_none() {
+                let ends = sheet::finish(&client, &series, &ids);
+                is_late = within(client.time_left(), ends).await?.is_none();
+            }
+            Ok(json!((ids, is_late, unsaved)))
         })
     }
 
@@ -348,6 +371,39 @@ impl TryFrom<Spec> for rust::Spec {
         let dir = env::current_dir().ok().map(|dir| dir.join("."));
         Ok(Self { worker, task, params, dir, key, readers, ttl, again, leave, ..Self::default() })
     }
+}
+
+/// See [`Client::submit_many`].
+async fn submit_all(
+    client: &rust::Client,
+    specs: Vec<rust::Spec>,
+) -> Result<(Vec<JobId>, bool, Option<String>)> {
+    let leaves = Vec::from_iter(specs.iter().map(|spec| spec.leave));
+    let (leaves, ids, unsaved) = match client.submit_many(specs).await {
+        Err(ref error @ Error::PartlySent { ref sent, .. }) => {
+            let (leaves, ids) = sent.iter().map(|(at, id)| (leaves[*at], *id)).unzip();
+            (leaves, ids, Some(error.to_string()))
+        }
+        ids => (leaves, ids?, None),
+    };
+    let mut answered = 0;
+    let receipts = async {
+        let to_leave = ids.iter().zip(&leaves).filter(|(_, leaves)| **leaves);
+        let to_leave = Vec::from_iter(to_leave.map(|(id, _)| *id));
+        let mut left = client.leave_many(&to_leave).await?;
+        while left.next().await.transpose()?.is_some() {}
+        while let Some(id) = ids.get(answered) {
+            // Their worker may be off, which is then why the others were not saved.
+            if !leaves[answered] && unsaved.is_none() {
+                client.accepted(*id).await?;
+            }
+            answered += 1;
+        }
+        Ok(())
+    };
+    within(client.time_left(), receipts).await?;
+    let is_late = answered < ids.len() || unsaved.is_some() && client.is_late();
+    Ok((ids, is_late, unsaved))
 }
 
 /// So that each call acts as a new command would. What a locked home means is for the call to say.

@@ -5,13 +5,14 @@
 
 mod call;
 mod client;
+mod sheet;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
     use crate::call::{Call, Completions, Failure, Feed};
     #[pymodule_export]
-    use crate::client::{Client, verify};
+    use crate::client::{Client, repair, verify};
     use pyo3::prelude::*;
     use std::time::Duration;
 

@@ -3,6 +3,8 @@
 //! Each row must become exactly one job for each run that was meant, with the command that it means.
 
 mod file;
+#[cfg(test)]
+mod harms;
 
 use super::{Story, TASKS, questions::require};
 use crate::{
