@@ -63,7 +63,7 @@ def verify(proof: Mapping[str, Any] | str, folder: Folder | None = None) -> Job:
 
 
 def repair(home: Folder | None = None) -> Repair:
-    """Keeps what is readable of a home's list of jobs, and adds those that its workers still keep."""
+    """Keeps what is readable of a home's list of jobs, and adds those that workers still keep."""
     with translated():
         lost_bytes, refill = json.loads(_native.repair(home))
     return Repair(lost_bytes, **refill)

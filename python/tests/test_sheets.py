@@ -1,12 +1,14 @@
 import shutil
+from pathlib import Path
 
 import pytest
+from conftest import Script
 
 import sealrun
 from sealrun import Spec
 
 
-def test_a_restored_home_repeats_no_row(home, script, tmp_path):
+def test_a_restored_home_repeats_no_row(home: Path, script: Script, tmp_path: Path) -> None:
     shutil.copytree(home, tmp_path / "backup")
     a, b, c = (Spec("lab", "script", script(f"echo {it}")) for it in "abc")
     with sealrun.Client(home) as client:
@@ -25,7 +27,7 @@ def test_a_restored_home_repeats_no_row(home, script, tmp_path):
             assert script.starts == starts
 
 
-def test_repair_refills_a_restored_home(home, script, tmp_path):
+def test_repair_refills_a_restored_home(home: Path, script: Script, tmp_path: Path) -> None:
     shutil.copytree(home, tmp_path / "backup")
     with sealrun.Client(home) as client:
         job = client.run("lab", "script", script("echo kept"))

@@ -188,7 +188,8 @@ impl Client {
         self.patiently(worker, async { tokio::select!(() = found => {}, () = look => {}) }).await
     }
 
-    pub(super) async fn find_worker(&self, worker: &str) -> Result<Address> {
+    /// Takes a local name or an address.
+    pub async fn find_worker(&self, worker: &str) -> Result<Address> {
         let named = || self.state().core.book().names().get(worker).copied();
         let find = || named().or_else(|| worker.parse().ok());
         // Another process may have added the name, or given it to another worker.
