@@ -40,10 +40,8 @@ fn a_home_that_loses_its_rows_week_after_week_repeats_none() -> Result<(), Viola
     for _ in 0..3 {
         lab.lose_rows();
         let rows = lab.rows()?;
-        let before = lab.story.world.checker.accepted(lab.story.world.now).count();
         lab.send_unasked(&rows, Rerun::Resume)?;
-        let after = lab.story.world.checker.accepted(lab.story.world.now).count();
-        require(after <= before, Promise::P1, "a row ran again")?;
+        lab.check_jobs()?;
         for time in [2 * HOUR, 8 * 24 * HOUR, 2 * HOUR] {
             lab.story.world.leap(time);
             lab.story.calm()?;
