@@ -322,7 +322,9 @@ impl Checker {
         };
         let succeeded =
             matches!(statement.verdict, Verdict::Expired(it) if it.state == State::Succeeded);
-        match is_dropped && job.is_accepted() && job.is_owed(now) || succeeded && !job.collected {
+        // A row has no key, so its result is kept only for a time, although its end is remembered.
+        let is_awaited = !job.collected && job.request.row.is_none();
+        match is_dropped && job.is_accepted() && job.is_owed(now) || succeeded && is_awaited {
             true => Err((Promise::P3, "was forgotten while it was owed")),
             false => Ok(()),
         }
