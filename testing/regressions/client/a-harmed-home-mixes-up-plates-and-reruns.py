@@ -94,9 +94,8 @@ def case_rows_outlast_deleted_results_and_the_workers_disk():
 def case_a_worker_of_the_last_release_runs_sheets_and_the_home_guards_them():
     earlier = os.environ.get("SEALRUN_050") or sys.exit(77)
     with Rig() as rig:
-        owner = rig.add_user()
         module.BINARY = Path(earlier)
-        rig.add_worker("w", owner)
+        rig.add_worker("w", rig.add_user())
         module.BINARY = BINARY
         rig.cli("run", "w", "spend", "tag=earlier"), back_up(rig)
         sheet = sheet_of(rig, "abb")
