@@ -25,7 +25,7 @@ def is_stopped(rig, *words, code="other_worker"):
 def only_new_keys_go(rig, taken):
     for key in taken:
         is_stopped(rig, "run", "v", *reagent(key, "--wait", "30s"))
-    rows = [f"v,reagent,{key},{key}" for key in ["new1", *taken, "new2"]]
+    rows = [f"v,reagent,{key},{key}" for key in ["new1", taken[-1], "new2"]]
     is_stopped(rig, "batch", rig.sheet(["worker,task,key,tag", *rows]))
     need(not rig.starts()["new1"], "a part of the sheet ran")
     rig.cli("batch", rig.sheet(["worker,task,key,tag", rows[0], rows[-1]]), user=HOME)

@@ -31,6 +31,8 @@ pub struct Download {
 
 pub(super) enum Read {
     Search(Box<Search>, Route),
+    /// About reagents' keys, in a set that is sealed.
+    Keys(Box<Search>, Route),
     Download(Download),
     /// Another mirror's, for its survey.
     Copy(Address, Box<Ask>),
@@ -62,7 +64,11 @@ impl<D: Disk> Mirror<D> {
         let worker = read.worker();
         let is_worthwhile = match &read {
             Read::Search(search, _) => mailbox::may_find(&self.store, search),
-            Read::Download(_) | Read::Backup { .. } | Read::Audit(_) | Read::Copy(..) => true,
+            Read::Keys(..)
+            | Read::Download(_)
+            | Read::Backup { .. }
+            | Read::Audit(_)
+            | Read::Copy(..) => true,
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(&read)? } else { None };
         let Some(policy) = policy else { return self.serve(read, None, now) };
@@ -179,7 +185,10 @@ impl<D: Disk> Mirror<D> {
                 let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
-            Read::Audit(_) => {}
+            Read::Keys(question, from) if rules.is_some() => {
+                self.tell_keys(question, from, true, now)?
+            }
+            Read::Keys(..) | Read::Audit(_) => {}
             Read::Copy(asker, ask) => self.serve_ask(asker, &ask, false, now)?,
             Read::Download(download) => self.downloads.push_back((download, None)),
             Read::Backup { worker, holder, session, call, from } => {
@@ -311,8 +320,7 @@ impl<D: Disk> Mirror<D> {
         crate::policy::held(&mut self.store, worker)
     }
 
-    /// Whether nothing suggests that this mirror has forgotten an entry, or that the worker has gone
-    /// on without its set.
+    /// Whether nothing suggests that this mirror has forgotten an entry, or has missed a new epoch.
     pub(super) fn is_sound_member(
         &mut self,
         worker: Address,
@@ -321,9 +329,7 @@ impl<D: Disk> Mirror<D> {
         let question =
             self.checks.question([self.identity.address(), worker], policy, None, None, None);
         let own = self.word(question, Some(policy))?;
-        Ok(own.has_stayed.is_some()
-            && own.is_sealed.is_none()
-            && self.trust.may_serve_deposits_of(worker))
+        Ok(own.has_stayed.is_some() && self.trust.may_serve_deposits_of(worker))
     }
 
     fn word(&mut self, question: Question, held: Option<&Policy>) -> Result<Word, Error> {
@@ -380,7 +386,7 @@ impl<D: Disk> Mirror<D> {
 impl Read {
     fn reader(&self) -> Option<Address> {
         match self {
-            Self::Search(search, _) => Some(search.reader.address()),
+            Self::Search(search, _) | Self::Keys(search, _) => Some(search.reader.address()),
             Self::Download(Download { reader, .. }) | Self::Backup { holder: reader, .. } => {
                 Some(*reader)
             }
@@ -394,7 +400,7 @@ impl Read {
 
     fn worker(&self) -> Address {
         match self {
-            Self::Search(search, _) => search.worker,
+            Self::Search(search, _) | Self::Keys(search, _) => search.worker,
             Self::Copy(_, ask) => ask.worker,
             Self::Download(Download { worker, .. })
             | Self::Backup { worker, .. }

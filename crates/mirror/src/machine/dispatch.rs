@@ -36,7 +36,7 @@ impl<D: Disk> Mirror<D> {
                 return self.handle_locate((worker, nonce), user, delivery.from, now);
             }
             Ok(Envelope::Mailbox(Message::AskKeys(question))) => {
-                return self.handle_ask_keys(&question, delivery.from, now);
+                return self.handle_ask_keys(question.into(), delivery.from, now);
             }
             Ok(Envelope::Copies) => return self.handle_copies(&delivery.data, now),
             Ok(Envelope::Leave) => return self.handle_leave(delivery, now),

@@ -1,6 +1,6 @@
 //! Tells a user which reagents' keys a worker has taken, while the worker cannot.
 
-use super::Mirror;
+use super::{Mirror, access::Read};
 use crate::Error;
 use sealrun_protocol::{
     Envelope, Now,
@@ -12,20 +12,37 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 
 impl<D: Disk> Mirror<D> {
-    /// The answer awaits no sync: what is not synced yet can only add to the keys that it names.
     pub(super) fn handle_ask_keys(
         &mut self,
-        question: &Search,
+        question: Box<Search>,
         from: Route,
         now: Now,
     ) -> Result<(), Error> {
         if question.tags.len() > MAX_TAGS || !question.is_genuine() {
             return self.reject();
         }
+        self.tell_keys(question, from, false, now)
+    }
+
+    /// `is_checked` says that the other members have just shown that no later set has begun. The answer
+    /// awaits no sync, since a key is never taken off the list while its job may start.
+    pub(super) fn tell_keys(
+        &mut self,
+        question: Box<Search>,
+        from: Route,
+        is_checked: bool,
+        now: Now,
+    ) -> Result<(), Error> {
         let Some((policy, _)) = self.held_policy(question.worker)? else { return Ok(()) };
+        let taken = self.taken_keys(&question, &policy, now)?;
+        let acceptor = self.store.acceptor(&question.worker);
+        if taken.is_some() && !is_checked && acceptor.is_some_and(|it| it.tenure().sealed.is_some())
+        {
+            return self.handle_read(Read::Keys(question, from), now);
+        }
         let word = Word {
-            question: question_id(question),
-            taken: self.taken_keys(question, &policy, now)?,
+            question: question_id(&question),
+            taken,
             members: super::left::members_in(&policy),
             set: policy.set,
         };
@@ -34,7 +51,7 @@ impl<D: Disk> Mirror<D> {
         Ok(())
     }
 
-    /// `None` unless this mirror still has all that it has confirmed, as a member of the newest set.
+    /// `None` unless this mirror still has all that it has confirmed, as a member of the newest set that it knows.
     fn taken_keys(
         &mut self,
         question: &Search,
