@@ -53,6 +53,9 @@ def restart_later(rig, worker, hours):
 
 def runs_or_waits(rig, worker, user, tag):
     """Whether a task that is no reagent starts. Otherwise the worker has refused it, or says that it waits for a coordinator."""
+    # Without a fresh card, the client would go by the mirrors, whose clocks `restart_later` leaves behind.
+    listed = lambda: json.loads(rig.cli("workers", "--json", user=user).stdout)
+    until(lambda: any(it["name"] == worker and it["online"] for it in listed()), "the worker's card", 90)
     give_up_at = time.monotonic() + 90
     while True:
         job = rig.job("run", worker, "spend", f"tag={tag}", "--key", tag, "--wait", "2s", user=user)

@@ -11,9 +11,10 @@ def case_a_home_lets_go_of_results_that_were_saved_long_ago():
         rows = [f"w,qc,K{row}" for row in range(200 if TRIGGER else 2)]
         rig.cli("batch", rig.sheet(["worker,task,key", *rows]), "--out", "saved")
         clock, _ = wall_clock(rig, "+730d")
-        rig.kill("w"), rig.start_worker("w", clock)
+        rig.env = lambda user: Rig.env(rig, user) | clock
+        rig.kill("w"), rig.kill("relay0"), rig.start_relay(0), rig.start_worker("w")
         for command in (["run", "w", "spend", "tag=later", "--wait", "30s"], ["jobs"]):
-            need(rig.spawn("later", *command, env=clock).wait() == 0, f"set-up: `{command[0]}` failed")
+            need(rig.spawn("later", *command).wait() == 0, f"set-up: `{command[0]}` failed")
         size = sum(file.stat().st_blocks * 512 for file in (rig.dir / "alice").rglob("*"))
         need(
             size < 9e6,

@@ -209,27 +209,27 @@ fn the_keys_of_a_task_that_gains_require_key_are_listed() -> Told {
     story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])
 }
 
-/// The first mirror has missed the key, and the second has forgotten it.
+/// One mirror has missed the key. If another then forgets it, only the third still knows.
 #[test]
 fn mirrors_that_lag_or_have_gone_back_call_no_key_free() -> Told {
-    let mut story = begin(0)?;
-    story.world.switch_off(Who::Node(0));
-    story.idle(10)?;
-    let snapshot = story.world.nodes[1].disk.copy();
-    let job = story.send_key(FIRST, "reagent", "FC1", false);
-    story.await_entry(FIRST, job, |it| it.receipt.is_some())?;
-    story.world.switch_off(WORKER);
-    story.world.switch_on(Who::Node(0));
-    story.idle(20)?;
-    for _ in 0..10 {
-        story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])?;
+    for (lagging, goes_back) in (0..3).flat_map(|node| [(node, false), (node, true)]) {
+        let (mut story, [next, last]) = (begin(0)?, [1, 2].map(|step| (lagging + step) % 3));
+        let snapshot = story.world.nodes[next].disk.copy();
+        story.world.lab.instruments[0].out_of_reach = vec![story.world.nodes[lagging].address];
+        story.spend_on_instrument("FC1")?;
+        story.world.switch_off(INSTRUMENT);
+        if goes_back {
+            story.world.switch_off(Who::Node(last));
+            story.world.roll_back_volume(next, &snapshot);
+            story.world.boot_later(Who::Node(next), 100);
+        }
+        let job = story.send_key(SECOND, "reagent", "FC1", false);
+        story.idle(60)?;
+        story.world.switch_on(Who::Node(last));
+        story.await_entry(SECOND, job, |it| it.objection.is_some() || !it.is_open())?;
+        require(!story.world.checker.has_run(job), Promise::P1, "FC1 ran on both workers")?;
     }
-    story.world.switch_off(Who::Node(2));
-    story.world.roll_back_volume(1, &snapshot);
-    story.world.boot_later(Who::Node(1), 100);
-    story.idle(20)?;
-    let said = story.ask_all(&["FC1".into()])?;
-    require(said != [Said::Free], Promise::P1, "a restored mirror freed a key")
+    Ok(())
 }
 
 /// It was saved with no link, or is in a home that has been restored.
@@ -240,6 +240,8 @@ fn a_saved_request_is_neither_sent_nor_left_once_another_worker_has_its_key() ->
         story.spend_on_instrument("FC1")?;
         if leave {
             story.world.switch_off(WORKER);
+            story.world.query(SECOND, ClientMessage::Tasks);
+            story.idle(5)?;
         }
         let [taken, free] = ["FC1", "FC2"].map(|key| story.send_key(SECOND, "reagent", key, leave));
         story.await_entry(SECOND, free, Entry::is_handed_over)?;
