@@ -11,7 +11,7 @@ then put the half file over the whole one.
 aside would be unsafe, since some tools pass a deletion on.
 
 If the synchronisation comes before any command on the laptop, no code of ours runs. `repair` mends a writer's last two segments
-from their copies, and the others are [dated ahead](rsync-puts-an-unread-half-copy-over-the-whole-segment.md).
+from their copies, and [refills the others from the workers](rsync-puts-an-unread-half-copy-over-the-whole-segment.md).
 
 **Cost.** A purge of old files would take a segment that is cut short, and not yet repaired.
 

@@ -11,6 +11,7 @@ Keeping every copy would have doubled the outbox.
 
 **Cost.** Each segment is read and synchronised once more, and `tar` may warn of its date.
 
-**Still open.** Segments that had no copy before this fix, and tools that ignore dates, as `rsync` does without `-u`.
+**Since replaced.** The dates did nothing for older segments, or against tools that ignore them, and they misled backups. No file is dated ahead
+any more, and [`repair` brings the jobs back from the workers](../workers-remember-rows.md).
 
 **Test.** `testing/regressions/limits/rsync-puts-an-unread-half-copy-over-the-whole-segment.py`.

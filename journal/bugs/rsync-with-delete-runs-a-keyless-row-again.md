@@ -12,6 +12,6 @@ perhaps later than the files. A file outside the home was the other option. Cont
 
 **Cost.** Four system calls for each sync, which were not timed. A restore in place now needs `repair`.
 
-**Still open.** Windows, a file system without such attributes, `rsync -X`, [`cp -a`](cp-of-an-older-copy-hides-a-later-rsync-delete.md), and requests that were made on another machine's disk.
+**Since replaced.** [Workers remember rows](../workers-remember-rows.md), and the attribute is only read. It had missed Windows, a file system without such attributes, `rsync -X`, [`cp -a`](cp-of-an-older-copy-hides-a-later-rsync-delete.md), and requests that were made on another machine's disk.
 
 **Test.** `testing/regressions/limits/rsync-with-delete-runs-a-keyless-row-again.py`.

@@ -45,6 +45,9 @@ pub fn started(job: &Job) -> String {
     }
     let answer = match (job.started, job.state) {
         (Some(true), _) => "yes",
+        (_, JobState::Conflict) if job.key.is_none() => {
+            "this request did not, but its row's other job may have"
+        }
         _ if job.conflict_never_started => "this request did not, nor did the job that has its key",
         (_, JobState::Conflict) => "this request did not, but the job that has its key may have",
         _ if job.never_will() && job.key.is_some() => {
@@ -121,7 +124,8 @@ pub fn next_step(job: &Job) -> Option<String> {
             }
             (None, first) => {
                 let first = first.map_or("JOB".into(), |first| format!("{first:.12}"));
-                format!("`sealrun status {first}` shows that job; check the key for a mistake")
+                let advice = if job.key.is_some() { "check the key for a mistake" } else { "run the sheet again" };
+                format!("`sealrun status {first}` shows that job; {advice}")
             }
         },
         JobState::Unknown => "only the lab can tell you whether it ran".into(),
