@@ -116,10 +116,25 @@ def dial_directly(rig, folder):
     config.write_text(re.sub(r"(?m)^relays = .*", f"relays = {json.dumps(rig.urls)}", config.read_text()))
 
 
-def start_a_copy(rig):
-    recover = [*OTHER_MACHINE, BINARY, "worker", "recover", "--dir", rig.dir / "copy", rig.addresses["w"]]
-    done = subprocess.run(recover, env=rig.env("alice"), capture_output=True, text=True, timeout=60)
-    need(done.returncode == 0, f"`worker recover` failed: {done.stderr.strip()[-150:]!r}")
+def wait_for_a_gap(rig, folder=None):
+    """A request that is made after this is new work, which only a disk that may be old holds."""
+    status = lambda: rig.cli("worker", "status", "--dir", folder or rig.folders["w"], ok=False).stdout
+    until(lambda: "may have lost spent keys" in status(), "the pause after the gap", 60)
+
+
+def start_a_copy(rig, without=None):
+    """A recovery hears every mirror, so the one of the node `without`, which is down, is declared dead."""
+    at, log = ("--dir", rig.dir / "copy"), rig.dir / "recover.err"
+    with open(log, "ab") as errors:
+        command = [*OTHER_MACHINE, BINARY, "worker", "recover", *at, rig.addresses["w"]]
+        recover = rig.processes["recover"] = subprocess.Popen(command, env=rig.env("alice"), stderr=errors)
+    if without is not None:
+        members = rig.job("worker", "status", "--dir", rig.folders["w"])["journal"]["mirrors"]
+        silent = next(it["address"] for it in members if rig.urls[without].endswith(it["seat"]))
+        until(lambda: "declare-dead" in log.read_text(), "the advice", 60)
+        rig.cli("worker", "mirrors", *at, "--declare-dead", silent)
+    need(recover.wait(60) == 0, f"`worker recover` failed: {log.read_text().strip()[-150:]!r}")
+    del rig.processes["recover"]
     dial_directly(rig, rig.dir / "copy")
     start_under(rig, "copy", rig.dir / "copy", *OTHER_MACHINE)
     until(
@@ -134,7 +149,7 @@ def a_copy_runs_fc1_without_node_2(rig, line):
     time.sleep(2)
     line.is_cut = True
     rig.kill("relay2")
-    start_a_copy(rig)
+    start_a_copy(rig, without=2)
     rig.cli("run", "w", *FC1)
     for name in ("copy", "relay0", "relay1"):
         rig.kill(name)
@@ -147,8 +162,8 @@ def instrument(rig):
     return f'[tasks.drive]\ncommand = {command}\nslots = 1\nparams.seconds = {{ type = "int" }}\n'
 
 
-def occupy_the_instrument(rig):
-    rig.cli("submit", "w", "drive", "seconds=90")
+def occupy_the_instrument(rig, *flags):
+    rig.cli("submit", "w", "drive", "seconds=90", *flags)
     until(lambda: rig.starts()["held"], "the first run")
 
 

@@ -1,8 +1,11 @@
 //! The journal's public API.
 
 mod advance;
+mod gaps;
 mod left;
 mod report;
+
+pub use gaps::Loss;
 
 use crate::{
     Attachments, Error, Phase, Repair, Result, Settings,
@@ -33,6 +36,7 @@ pub struct Journal<D> {
     committed: u64,
     first_seq: u64,
     has_recovery: bool,
+    loss: Option<Loss>,
     /// The results for the next entry of releases.
     released: Vec<(u64, u16)>,
     space_retry_at: Duration,
@@ -82,6 +86,7 @@ impl<D: Disk> Journal<D> {
             repair,
             committed: 0,
             has_recovery: false,
+            loss: None,
             released: Vec::new(),
             space_retry_at: Duration::ZERO,
         };
@@ -175,8 +180,8 @@ impl<D: Disk> Journal<D> {
         self.log.forget_behind()
     }
 
-    /// Meaningful once leading.
-    pub fn epoch(&self) -> Epoch {
+    /// The epoch by its first name, which no gap changes. Meaningful once leading.
+    pub fn history(&self) -> Epoch {
         self.log.manifest().map(|manifest| manifest.epoch).unwrap_or_default()
     }
 

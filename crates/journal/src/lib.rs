@@ -21,7 +21,7 @@ pub use attachments::{Attached, Attachments, Recipient};
 pub use currency::Gap;
 pub use error::{Error, Result};
 pub use finder::Finder;
-pub use journal::Journal;
+pub use journal::{Journal, Loss};
 pub use log::release;
 pub use status::{MirrorHealth, MirrorRole, MirrorStatus, Phase, Repair, Status};
 

@@ -56,6 +56,12 @@ pub(crate) struct Manifest {
     /// Members that were unheard at an earlier start, and can still rule out a gap.
     #[n(24)]
     pub late: Option<Vec<LateWitness>>,
+    /// The gap has more behind it than one mirror's reboot and another's silence, which are common.
+    #[n(27)]
+    pub is_gap_grave: Option<bool>,
+    /// The names that gaps have given to epochs, each with its epoch, oldest first.
+    #[n(26)]
+    pub names: Option<Vec<(Epoch, Epoch)>>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 
@@ -144,6 +150,11 @@ impl Manifest {
     pub fn active(&self) -> impl Iterator<Item = &Member> + Clone {
         let target = self.change.iter().flat_map(|change| &change.target);
         self.members.iter().chain(target.filter(|member| !contains(&self.members, member.address)))
+    }
+
+    /// For when most members are known to be lost or restored, or this disk to be old.
+    pub fn note_grave_gap(&mut self, gap: Gap) {
+        (self.gap, self.is_gap_grave) = (self.gap.max(Some(gap)), Some(true));
     }
 
     pub fn awaits(&self, member: &Member) -> bool {

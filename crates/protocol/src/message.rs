@@ -318,6 +318,12 @@ pub enum Wait {
         "the worker's clock and its mirrors' disagree on whether your grant or request has expired"
     )]
     Clocks,
+    #[n(12)]
+    #[error(
+        "the worker lost its mirrors, and cannot tell whether a copy of it ran this request until its \
+         owner runs `sealrun worker resume` with the pause's ID"
+    )]
+    Gap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

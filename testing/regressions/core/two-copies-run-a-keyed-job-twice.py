@@ -13,7 +13,7 @@ def case_an_original_does_not_run_its_copys_job_again():
         time.sleep(2)
         line.is_cut = True
         rig.kill("relay2")
-        start_a_copy(rig)
+        start_a_copy(rig, without=2)
         rig.cli("run", "w", *JOB)
         for name in ("copy", "relay0", "relay1"):
             rig.kill(name)

@@ -55,8 +55,7 @@ def case_a_worker_is_recovered_after_its_disk_died_under_a_job():
             rig.start_worker("w")
             first = ended(rig, "running")
             cancelled = rig.job("cancel", "w/running", "--wait", "10s")["state"]
-            if os.environ.get("CONTROL"):  # With no shim to be found, the job might run elsewhere.
-                rig.cli("worker", "resume", "--dir", rig.folders["w"])
+            rig.cli("worker", "resume", "--dir", rig.folders["w"])
             second = ended(rig, "queued")
             need(
                 code == 0 and first in ("interrupted", "failed") and second == "succeeded",

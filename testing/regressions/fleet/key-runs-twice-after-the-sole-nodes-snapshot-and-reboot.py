@@ -21,6 +21,8 @@ def go(count):
             CONTROL or volumes[it].roll_back()
         for it in nodes:
             rig.start_relay(it)
+        if not CONTROL:
+            wait_for_a_gap(rig, rig.dir / "seq2")
         rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
         job = rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
         stays_spent(rig)

@@ -71,6 +71,7 @@ def case_no_process_of_a_task_outlives_its_outcome():
                 time.sleep(1)
                 if is_alive(pid):
                     wrong.append(f"{key}: the outcome is signed, and the task's process still runs")
+                rig.cli("worker", "resume", "--dir", rig.folders["w"])
         finally:
             for pid in filter(is_alive, pids):
                 os.kill(pid, signal.SIGKILL)

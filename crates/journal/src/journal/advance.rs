@@ -43,11 +43,6 @@ impl<D: Disk> Journal<D> {
         ))
     }
 
-    /// Call it once all that follows from [`Self::gap`] has been appended.
-    pub fn forget_gap(&mut self) -> Result<()> {
-        self.amend(|manifest| manifest.gap = None)
-    }
-
     /// Looks at all the state and does what is due. Every input leads here.
     pub(super) fn advance(&mut self, now: Now) -> Result<()> {
         self.mirrors.peers.clock.set(now.tick);
@@ -55,6 +50,7 @@ impl<D: Disk> Journal<D> {
         self.mirrors.peers.expire();
         self.log.save_dead()?;
         self.log.memo.keep();
+        let before = self.log.manifest().cloned();
         if let Role::Candidate(election) = &mut self.role {
             match election.advance(&mut self.log, &mut self.mirrors)? {
                 Outcome::Undecided => {}
@@ -72,6 +68,7 @@ impl<D: Disk> Journal<D> {
             self.log.append_releases(term, std::mem::take(&mut self.released))?;
         }
         self.lead()?;
+        self.name_loss(before.as_deref());
         self.warn_of_strangers();
         if !matches!(self.role, Role::Fenced) {
             let eager = self.is_short_of_mirrors();

@@ -46,7 +46,7 @@ impl<D: Disk> Journal<D> {
         Status {
             phase: self.phase(),
             term: self.log.term(),
-            epoch: self.epoch(),
+            epoch: self.history(),
             entries: (self.last_seq() + 1).saturating_sub(self.first_seq),
             bytes: self.log.bytes(),
             last_seq: self.last_seq(),

@@ -27,8 +27,9 @@ impl Leader {
             tracing::info!(members = next.members.len(), "the journal was handed over");
             if !mirrors.proposer.has_offered(next.set_id()) {
                 // Members that seemed lost had only been replaced, unless the set says otherwise.
-                let is_unvouched = next.unvouched != manifest.unvouched;
-                next.gap = next.gap.max(is_unvouched.then_some(Gap::Foreign));
+                if next.unvouched != manifest.unvouched {
+                    next.note_grave_gap(Gap::Foreign);
+                }
                 (self.is_gap_due, self.has_noted_gap, self.loss) = (false, false, None);
                 mirrors.filled.clear();
                 // A newcomer may have said that it holds nothing long before it was filled.

@@ -86,8 +86,9 @@ impl Leader {
         if self.loss.as_ref().is_some_and(is_open) {
             return;
         }
-        if mem::take(&mut self.is_gap_due) && manifest.gap.is_none() {
-            let next = Manifest { gap: Some(Gap::Foreign), ..Manifest::clone(&manifest) };
+        if mem::take(&mut self.is_gap_due) && manifest.is_gap_grave.is_none() {
+            let mut next = Manifest::clone(&manifest);
+            next.note_grave_gap(Gap::Foreign);
             log.append_manifest(self.term(), next);
         }
     }

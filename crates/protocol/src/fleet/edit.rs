@@ -1,7 +1,7 @@
 //! An administrator's changes to a roster.
 
 use super::{
-    Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Roster, Ticket,
+    Action, Admin, Fact, FactId, Grant, Kind, Membership, Order, Party, Resumption, Roster, Ticket,
     admin::{self, MAX_ADMINS},
     bulletin::reader_key,
     entry::Delta,
@@ -277,6 +277,10 @@ impl Edit {
 
     pub fn order(&mut self, worker: Address, action: Action) {
         self.insert(Fact::Order(Order { worker, action, given_ms: self.time_ms }));
+    }
+
+    pub fn resume_after_gap(&mut self, lost: Vec<Address>, left_out: Vec<Address>) {
+        self.insert(Fact::Resumption(Resumption { lost, left_out, given_ms: self.time_ms }));
     }
 
     pub fn free(&mut self, worker: Address, keys: Vec<KeyName>) {

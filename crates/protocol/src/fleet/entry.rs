@@ -144,7 +144,7 @@ impl Delta {
             .filter(|(_, it)| matches!(it.origin, Origin::First(_) | Origin::Census));
         let sorts = self.facts.facts().map(|(id, fact)| match fact {
             _ if fact.is_ended() => Sort::Revocation,
-            Fact::Order(_) => Sort::Orders,
+            Fact::Order(_) | Fact::Resumption(_) => Sort::Orders,
             Fact::Awaited(_) if decree.is_some() => Sort::Decree,
             Fact::Coordinator(_) | Fact::Party(Party { kind: Kind::Worker, .. })
                 if decree.is_some_and(|(own, it)| [own, it.host].contains(&id)) =>

@@ -16,6 +16,7 @@ mod log;
 mod peer;
 mod registers;
 mod replica;
+mod resumption;
 mod roster;
 mod state;
 mod ticket;
@@ -35,6 +36,7 @@ pub use registers::{
     Succession, Value,
 };
 pub use replica::{Outcome, Replica};
+pub use resumption::Resumption;
 pub use roster::{Action, Fact, FactId, Grant, Kind, Order, Party, Roster, pause_id};
 pub use state::Refusal;
 pub use ticket::{Membership, Ticket};

@@ -1,6 +1,6 @@
 //! What a fleet's administrators have decided. Each fact only moves forwards.
 
-use super::{Admin, Appointment, Succession};
+use super::{Admin, Appointment, Resumption, Succession};
 use crate::{Address, JobId, KeyName, coordinator::Round};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -62,6 +62,8 @@ pub enum Fact {
     /// showing it. A census waits for both.
     #[n(11)]
     Awaited(#[n(0)] FactId),
+    #[n(17)]
+    Resumption(#[n(0)] Resumption),
 }
 
 /// A person or a worker.

@@ -42,6 +42,11 @@ impl Supervision {
         self.id
     }
 
+    /// Whether the worker's folder is a copy of one in which it has run.
+    pub fn is_copy(&self) -> bool {
+        !self.originals.is_empty()
+    }
+
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.probe_at
     }
@@ -80,7 +85,7 @@ impl<D: Disk> Worker<D> {
 
     /// A disk that is behind its mirrors may be a clone's, so its next start would pause an instrument.
     pub(super) fn guard_instruments(&mut self) {
-        let is_sole = |task| self.config.tasks.get(task).is_some_and(|it| it.slots == Some(1));
+        let is_sole = |task: &str| self.pauses_only_a_copy(task);
         self.journal.sync_first(self.scheduler.started_tasks().any(is_sole));
     }
 
@@ -108,7 +113,8 @@ impl<D: Disk> Worker<D> {
         active.start_under(otherwise.definition);
         (active.adopted, active.has_files) = (Some(otherwise.into()), true);
         self.set_stage(job, Stage::Launched);
-        if self.pause_scope(self.scheduler[&job].task()).is_some() {
+        let task = self.scheduler[&job].task();
+        if self.pause_scope(task).is_some() || self.requires_key(task) {
             self.scheduler.start_nothing_before(self.now.tick + FIRST_LOOK);
         }
         // A machine that was restored with its memory has a twin of the supervisor, which knows
@@ -160,6 +166,7 @@ impl<D: Disk> Worker<D> {
                 if self.supervision.foreign.contains(&job) && !is_original {
                     self.pause_if_sole(job)?;
                 }
+                self.pause_if_reagent(job)?;
             }
             self.interrupt(job, *otherwise)?;
         } else {

@@ -7,6 +7,7 @@ use super::{
     commits::Step,
     gate::Obstacle,
     packing::{OVERSIZE, remark},
+    pauses,
     scheduler::{Active, Stage},
 };
 use crate::{
@@ -26,7 +27,6 @@ pub const REVOKED: &str = "its user's grant was revoked before it started";
 
 pub const MAY_HAVE_ENDED: &str = "the worker was recovered after a gap in its journal, so only a lost mirror can hold this job's outcome";
 
-const MAY_HAVE_RUN: &str = "a mirror was lost, so the worker cannot tell whether the job ran";
 const AFTER_GAP: &str = "signed after a gap: a lost mirror may hold an earlier outcome of this job";
 const MISSPELT: &str = "another job may have this key with other zeros, and that one is left alone";
 
@@ -42,6 +42,7 @@ impl<D: Disk> Worker<D> {
         let Finished { job, end, output, remarks, ran, .. } = finished;
         let active = &self.scheduler[&job];
         let oversize = remarks.over_limit || end == End::OutputLimit;
+        let is_lost = end == End::Lost;
         let mut outcome = outcome_of(end, active.cancelled.as_deref());
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
         outcome.ran = ran.filter(|_| outcome.started == Some(true));
@@ -53,6 +54,9 @@ impl<D: Disk> Worker<D> {
         }
         remark(&mut outcome, remarks.notes, remarks.incomplete);
         let outcome = if remarks.unvouched { unvouched(outcome) } else { outcome };
+        if is_lost {
+            self.pause_if_reagent(job)?;
+        }
         self.pause_if_interrupted(job, &outcome)?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
         self.collect(job, output)
@@ -168,20 +172,15 @@ impl<D: Disk> Worker<D> {
         self.pause_if_interrupted(job, &outcome)?;
         self.forget_sources(job);
         let active = self.scheduler.remove(job);
-        let may_have_run = active.is_from_last_epoch && self.may_have_lost_keys();
-        let mut outcome = match may_have_run && outcome.started == Some(false) {
-            true => {
-                let note = format!("{MAY_HAVE_RUN}; {}", outcome.note);
-                let definition = Some(active.definition());
-                Outcome { note: clip(note), definition, ..Outcome::new(State::Interrupted, None) }
+        let (mut outcome, gap) = match outcome.started {
+            Some(false) if self.predates_gap(active.epoch) => {
+                (pauses::may_have_run(outcome, Some(active.definition())), self.open_gap())
             }
-            false => outcome,
+            _ => (outcome, active.spans_gap),
         };
-        // A held job starts only once its owner has ruled the gap out.
-        let gap = active.spans_gap.filter(|_| may_have_run || !active.is_from_last_epoch);
         // A second outcome could contradict one that users hold, or that lost mirrors go on serving.
         let is_unknown = gap == Some(Gap::Certain) && !has_findings(&outcome);
-        if may_have_run || gap.is_some() {
+        if gap.is_some() {
             outcome.note += if outcome.note.is_empty() { "" } else { "; " };
             outcome.note += AFTER_GAP;
         }

@@ -1,11 +1,14 @@
 //! Pausing the worker or one task, so that somebody can look at the instrument.
 
+mod gaps;
+
+pub use gaps::{MAY_HAVE_RUN, may_have_run};
+
 use super::{Result, Worker, report::timestamp};
 use crate::state::clock::Clock;
 use crate::state::{pauses::Pause, record::Record};
-use sealrun_journal::Gap;
 use sealrun_protocol::{
-    JobId,
+    Address, JobId,
     job::{Outcome, State},
 };
 use sealrun_runner::PauseScope;
@@ -20,9 +23,12 @@ pub struct PauseStatus {
     pub task: Option<String>,
     pub interrupted_job: Option<JobId>,
     pub since: String,
-    /// Set if it covers only jobs whose keys may have been spent, and only its ID ends it.
+    /// Set if it follows a gap, and so a plain `resume` does not end it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
+    /// Set if the loss of these mirrors' disks alone caused that gap.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_mirrors: Option<Vec<Address>>,
 }
 
 impl<D: Disk> Worker<D> {
@@ -56,25 +62,6 @@ impl<D: Disk> Worker<D> {
         self.end_where(|pause| ends(pause) && !pause.is_after_gap())
     }
 
-    /// The gravest gap that the owner has yet to look into.
-    pub(super) fn open_gap(&self) -> Option<Gap> {
-        self.state.pauses.after_gap().and_then(|pause| pause.after_gap).max(self.journal.gap())
-    }
-
-    /// A key that the journal has lost would pass for a new one.
-    pub(super) fn pause_if_gap(&mut self) -> Result {
-        if self.journal.gap().is_none() {
-            return Ok(());
-        }
-        let pause = Pause { after_gap: self.open_gap(), ..self.new_pause(None, None) };
-        tracing::warn!("jobs with a key wait for {}", reason(&pause));
-        self.record_pause(pause)?;
-        self.doubt_books()?;
-        // In this order, every log has the gap or its pause.
-        self.append_batch()?;
-        Ok(self.journal.forget_gap()?)
-    }
-
     fn end_where(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
         let any = self.state.pauses.iter().any(&ends);
         if any {
@@ -84,7 +71,12 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn pauses(&self) -> Vec<PauseStatus> {
-        self.state.pauses.iter().map(|pause| status(pause, &self.state.clock)).collect()
+        let lost = |pause: &Pause| pause.loss.as_ref().map(|loss| self.journal.gone_in(loss));
+        self.state
+            .pauses
+            .iter()
+            .map(|pause| status(pause, &self.state.clock, lost(pause)))
+            .collect()
     }
 
     /// Call it before the job leaves its slot, so that no other job gets to the instrument first.
@@ -103,10 +95,26 @@ impl<D: Disk> Worker<D> {
     /// Keeps other jobs from an instrument that this one may still be driving.
     pub(super) fn pause_if_sole(&mut self, job: JobId) -> Result {
         let task = self.scheduler[&job].task().to_owned();
-        let is_sole = self.config.tasks.get(&task).is_some_and(|it| it.slots == Some(1));
-        if is_sole && self.pause_scope(&task).is_none() {
+        if self.pauses_only_a_copy(&task) {
             let id = self.begin_pause(Some(task.clone()), Some(job))?;
             tracing::warn!(%job, task, pause = id, "this job may still be running under another copy of this worker; make sure that it is not, and then run `sealrun worker resume`");
+        }
+        Ok(())
+    }
+
+    /// Whether a lost run pauses this task if the worker is a copy, and not after a power cut.
+    pub(super) fn pauses_only_a_copy(&self, task: &str) -> bool {
+        let is_sole = self.config.tasks.get(task).is_some_and(|it| it.slots == Some(1));
+        is_sole && !self.requires_key(task) && self.pause_scope(task).is_none()
+    }
+
+    /// A lost run may have left its reagent in the instrument. Or it goes on under a copy of this
+    /// worker that is cut off, which no disk can tell from a power cut.
+    pub(super) fn pause_if_reagent(&mut self, job: JobId) -> Result {
+        let task = self.scheduler[&job].task().to_owned();
+        if self.requires_key(&task) && self.pause_scope(&task).is_none() {
+            let id = self.begin_pause(Some(task.clone()), Some(job))?;
+            tracing::warn!(%job, task, pause = id, "this run was lost; look at its instrument, and then run `sealrun worker resume`");
         }
         Ok(())
     }
@@ -145,6 +153,8 @@ impl<D: Disk> Worker<D> {
             job,
             since_ms: self.state.clock.time_ms(),
             after_gap: None,
+            loss: None,
+            is_grave: None,
             left_fleet: None,
         }
     }
@@ -153,12 +163,7 @@ impl<D: Disk> Worker<D> {
 /// What a job waits for while this pause covers it.
 pub fn reason(pause: &Pause) -> String {
     if pause.is_after_gap() {
-        return format!(
-            "the worker's owner, since its journal may have lost spent keys and revocations. Check \
-             the grants, and cancel any job that has run, or whose key has, here or on a copy of \
-             this worker, or whose cancel was left on a mirror that is lost. Then run `sealrun worker resume {}`",
-            pause.id
-        );
+        return gaps::awaited(pause);
     }
     if let Some(task) = pause.task.as_ref().filter(|_| pause.left_fleet.is_some()) {
         return format!(
@@ -168,11 +173,17 @@ pub fn reason(pause: &Pause) -> String {
         );
     }
     let what = pause.task.as_ref().map_or("it".into(), |task| format!("the task {task:?}"));
-    let cause = pause.job.map(|job| format!(", as job {job:.12} was interrupted"));
+    let cause = pause.job.map(|job| {
+        format!(
+            ", as job {job:.12} was interrupted. Make sure that its run has stopped and the \
+             instrument is ready, and then run `sealrun worker resume {}`",
+            pause.id
+        )
+    });
     format!("the worker's owner to resume {what}{}", cause.unwrap_or_default())
 }
 
-fn status(pause: &Pause, clock: &Clock) -> PauseStatus {
+fn status(pause: &Pause, clock: &Clock, lost_mirrors: Option<Vec<Address>>) -> PauseStatus {
     let Pause { id, task, job, since_ms, .. } = pause.clone();
     let waiting_for = pause.is_after_gap().then(|| reason(pause));
     PauseStatus {
@@ -181,5 +192,6 @@ fn status(pause: &Pause, clock: &Clock) -> PauseStatus {
         interrupted_job: job,
         since: timestamp(clock.date_of(since_ms)),
         waiting_for,
+        lost_mirrors,
     }
 }

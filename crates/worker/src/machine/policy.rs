@@ -29,6 +29,8 @@ pub struct Policy {
     written: u64,
     /// The records up to this entry are confirmed.
     confirmed: u64,
+    /// The entry in which this run last renamed the epoch.
+    renamed: u64,
     /// Earlier entries are about to be trimmed, with any pages of readers in them.
     pages_from: u64,
     /// Answers that wait for the next policy.
@@ -46,6 +48,10 @@ impl Policy {
         (self.is_outdated, self.is_unwritten) = (true, true);
     }
 
+    pub fn note_epoch_name(&mut self, seq: u64) {
+        (self.renamed, self.is_unwritten) = (seq, true);
+    }
+
     pub fn note_record(&mut self, record: &Record) {
         match record {
             Record::Fleet(crate::fleet::Record::Lease(..)) => {}
@@ -54,9 +60,10 @@ impl Policy {
         }
     }
 
-    /// Whether the mirrors serve by what that entry records.
+    /// Whether the mirrors serve by what that entry records, and by the epoch's present name. A card
+    /// waits for both, since a crash could take either back.
     pub fn confirms(&self, seq: u64) -> bool {
-        seq <= self.confirmed
+        seq.max(self.renamed) <= self.confirmed
     }
 
     /// The holders who have no backup yet, because their public keys have not come.

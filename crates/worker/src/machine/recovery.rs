@@ -96,6 +96,8 @@ impl<D: Disk> Worker<D> {
         self.repeat_cancels()?;
         self.grants_narrowed = true;
         self.review_queue()?;
+        // Before the first card, which must have the epoch's new name.
+        self.pause_if_gap()?;
         tracing::info!(jobs = self.state.jobs.len(), queued = self.scheduler.queued(), "serving");
 
         self.replay_backlog()
@@ -131,8 +133,8 @@ impl<D: Disk> Worker<D> {
         let accepted = self.accepted(job, known)?;
         let request: Request = codec::decode(&accepted.request.body)?;
         let is_understood = request.is_all_of(&accepted.request);
-        let same_epoch = request.epoch == self.journal.epoch();
-        let is_from_last_epoch = Some(request.epoch) == self.journal.follows();
+        let epoch = self.journal.history_of(request.epoch);
+        let same_epoch = epoch == self.journal.history();
         let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
         let upload = inputs.as_ref().map(|blob| blob.id);
         self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
@@ -145,8 +147,8 @@ impl<D: Disk> Worker<D> {
         self.scheduler.job_mut(job).promise = need.ample;
         let keep_inputs = inputs.map(|blob| Effect::Keep(Purpose::Inputs(job), blob));
         let note = match known.phase {
-            Phase::Accepted if same_epoch || is_from_last_epoch => {
-                self.scheduler.job_mut(job).is_from_last_epoch = is_from_last_epoch;
+            Phase::Accepted if same_epoch || Some(epoch) == self.journal.follows() => {
+                self.scheduler.job_mut(job).spans_gap = None;
                 self.effects.extend(keep_inputs);
                 if !is_understood {
                     self.cancel(job, "it needs the newer sealrun that accepted it")?;
@@ -174,6 +176,9 @@ impl<D: Disk> Worker<D> {
         let outcome =
             Outcome { note, definition, sources, ..Outcome::new(State::Interrupted, None) };
         if supervisor.and(self.supervision.id()).is_none() {
+            if let Phase::Started { .. } = known.phase {
+                self.pause_if_reagent(job)?;
+            }
             self.interrupt(job, outcome)?;
             return Ok(None);
         }

@@ -42,6 +42,9 @@ pub struct Status {
     /// The whole worker is.
     pub paused: bool,
     pub pauses: Vec<PauseStatus>,
+    /// Why `fleet resume --after-gap` leaves it out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub needs_own_word: Option<&'static str>,
     pub keys: usize,
     pub max_keys: usize,
     pub users: usize,
@@ -103,6 +106,7 @@ impl<D: Disk> Worker<D> {
             kept: self.state.overdue.len(),
             paused: self.state.pauses.of_worker().is_some(),
             pauses: self.pauses(),
+            needs_own_word: self.needs_own_word(),
             keys: self.state.keys.len(),
             max_keys: self.config.max_keys,
             users: self.state.live_grants().count(),

@@ -25,7 +25,10 @@ impl<D: Disk> Worker<D> {
         let all = self.gate().of_owner().is_some()
             || !self.journal.can_commit(self.now)
             || !self.scheduler.gate.committed.is_empty();
-        let must_wait = |job: &Active| all || self.gate().of_instrument(job.task()).is_some();
+        let must_wait = |job: &Active| {
+            all || self.gate().of_instrument(job.task()).is_some()
+                || self.gap_holding(job).is_some()
+        };
         for job in self.scheduler.withdrawable(must_wait) {
             if let Stage::Starting(start) = self.set_stage(job, Stage::Queued) {
                 starts.push(start.withdraw());

@@ -1,7 +1,7 @@
 //! While a pause lasts, across restarts too, the jobs that it covers are accepted and none starts.
 
 use minicbor::{Decode, Encode};
-use sealrun_journal::Gap;
+use sealrun_journal::{Gap, Loss};
 use sealrun_protocol::JobId;
 
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -21,17 +21,28 @@ pub struct Pause {
     pub job: Option<JobId>,
     #[n(3)]
     pub since_ms: u64,
-    /// The journal may have lost spent keys, so it covers every job that has one.
+    /// The journal may have lost entries, so it covers every job that those could concern.
     #[n(4)]
     pub after_gap: Option<Gap>,
+    /// What caused that gap, if it was only the loss of mirrors' disks.
+    #[n(5)]
+    pub loss: Option<Loss>,
     /// The worker has left the fleet that knew this task's keys. Never `Some(false)`.
     #[n(6)]
     pub left_fleet: Option<bool>,
+    /// See [`sealrun_journal::Journal::is_gap_grave`]. Otherwise it holds only jobs with keys.
+    #[n(7)]
+    pub is_grave: Option<bool>,
 }
 
 impl Pause {
     pub fn is_after_gap(&self) -> bool {
         self.after_gap.is_some()
+    }
+
+    /// A disk that may be old may lack a revocation, so even a new request may be forbidden.
+    pub fn holds_new_work(&self) -> bool {
+        self.is_grave == Some(true) && self.after_gap >= Some(Gap::Own)
     }
 }
 

@@ -141,6 +141,7 @@ fn a_key_leads_to_one_job() {
             .contains(&WorkerMessage::Found("K".into(), Some(job)))
     );
 
+    bench.finish(job);
     // A held copy of the alias stays an alias after the key is forgotten.
     bench.command(Command::ForgetKeys { name: "owner".into(), keys: Vec::new() });
     bench.restart();

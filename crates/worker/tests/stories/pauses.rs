@@ -5,11 +5,12 @@ use crate::{
     recovery::{Folder, serve_disk},
 };
 use sealrun_protocol::{
-    job::{State, Verdict},
-    message::{ClientMessage, WorkerMessage},
+    job::{Reason, State, Verdict},
+    message::{ClientMessage, Wait, WorkerMessage},
 };
 use sealrun_runner::{End, Output, SupervisorId};
 use sealrun_worker::Command;
+use std::time::Duration;
 
 fn pause(bench: &mut Bench, task: Option<&str>) -> String {
     let answer = bench.command(Command::Pause { task: task.map(Into::into) });
@@ -141,4 +142,29 @@ fn the_pause_begins_while_the_output_that_a_power_cut_left_is_still_being_stored
     bench.pass(HOUR);
     assert_eq!((bench.verdict(cut), bench.runs(next)), (Some(Verdict::Accepted), 0));
     assert_eq!(bench.worker.status().pauses[0].interrupted_job, Some(cut));
+}
+
+/// A copy of the worker may have run a request from before a gap.
+#[test]
+fn an_older_request_is_neither_run_nor_called_unstarted_until_the_owner_resumes() {
+    let mut bench = Bench::new();
+    let [held, cancelled] = [(); 2].map(|()| bench.request(OWNER, "echo", |_| ()));
+    let expired = bench.request(OWNER, "echo", |request| request.deadline_ms -= 3_590_000);
+    bench.wipe_mirror();
+    bench.pass(Duration::from_secs(60));
+
+    let held = bench.submit(OWNER, &held);
+    bench.ask(OWNER, ClientMessage::Cancel(cancelled.clone()));
+    let cancelled = bench.submit(OWNER, &cancelled);
+    let said = bench.ask(OWNER, ClientMessage::Submit(expired.clone()));
+    assert!(said.iter().any(|it| matches!(it, WorkerMessage::NotNow(_, Wait::Gap))), "{said:?}");
+    assert_eq!(bench.ending(cancelled), (State::Interrupted, None));
+    let new = bench.start(OWNER, "echo");
+    assert_eq!((bench.verdict(held), &bench.spawned[..]), (Some(Verdict::Accepted), &[new][..]));
+
+    let pause = bench.worker.status().pauses.pop().map(|pause| pause.id);
+    bench.command(Command::Resume { pause, task: None }).unwrap().unwrap();
+    let expired = bench.submit(OWNER, &expired);
+    assert!(matches!(bench.verdict(expired), Some(Verdict::Refused(Reason::Expired, _))));
+    assert_eq!(bench.spawned, [new, held]);
 }

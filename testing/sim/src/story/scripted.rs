@@ -4,6 +4,7 @@ mod client_clocks;
 mod crashes;
 mod erasures;
 mod forgotten;
+mod gaps;
 mod holders;
 mod homes;
 mod moves;

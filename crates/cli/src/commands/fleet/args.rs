@@ -162,11 +162,16 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// End one pause of a worker
+    /// End one pause of a worker, or every worker's after the relay has lost its disks
     Resume {
-        worker: String,
+        #[arg(required_unless_present = "after_gap")]
+        worker: Option<String>,
         /// Its ID, from `sealrun fleet status WORKER` [default: the only one]
         pause: Option<String>,
+        /// Let every worker go on that waits because most of the relay's disks were lost. It is your
+        /// word that no second copy of any of them has run
+        #[arg(long, conflicts_with = "worker")]
+        after_gap: bool,
         #[command(flatten)]
         patience: Patience,
     },

@@ -6,6 +6,7 @@ mod claims;
 mod coordinator;
 #[cfg(target_os = "linux")]
 mod enrol;
+mod resume;
 mod status;
 
 use std::path::Path;
@@ -160,7 +161,8 @@ impl Admin<'_> {
                 let done = format!("told {worker} to pause; running jobs carry on");
                 self.order((worker, address), Action::Pause(task), patience, &done).await
             }
-            Command::Resume { worker, pause, patience } => {
+            Command::Resume { worker: None, patience, .. } => self.resume_after_gap(patience).await,
+            Command::Resume { worker: Some(worker), pause, patience, .. } => {
                 let address = self.find(&worker).await?;
                 let pause = match pause {
                     Some(id) if id.len() == PAUSE_ID_DIGITS => id,

@@ -132,6 +132,9 @@ impl<D: Disk> Worker<D> {
                 self.obey(&order.action, Some(pause_id(*id)).filter(|it| pauses.contains(it)))?;
             }
         }
+        if new.iter().any(|(_, fact)| matches!(fact, Fact::Resumption(_))) {
+            self.obey_resumption()?;
+        }
         entries.into_iter().try_for_each(|record| self.record(Record::Fleet(record)))?;
         let records = new.into_iter().map(|(id, fact)| fleet::Record::Fact(fleet, id, fact));
         let records: Vec<_> = records.collect();

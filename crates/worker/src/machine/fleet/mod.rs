@@ -10,7 +10,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, JobId, backoff, codec,
-    fleet::{Grant, Kind, Loss, Mark, Replica, Report},
+    fleet::{Grant, Kind, Loss, Mark, Replica, Report, Roster},
     job::Statement,
     message::WorkerMessage,
     route::LinkEvent,
@@ -91,6 +91,11 @@ impl Fleet {
     /// See [`Replica::later_host`].
     pub fn later_host(&self) -> Option<Address> {
         self.member.as_ref()?.replica.later_host()
+    }
+
+    /// It may have facts that are not recorded yet.
+    pub fn latest_roster(&self) -> Option<&Roster> {
+        Some(self.member.as_ref()?.replica.roster())
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -212,6 +217,7 @@ impl<D: Disk> Worker<D> {
             }
             if is_read {
                 self.order_revocations()?;
+                self.obey_resumption()?;
             }
         }
         // Nobody can use a grant then, and one that ended would refuse the requests that name it.

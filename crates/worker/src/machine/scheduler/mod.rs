@@ -2,6 +2,7 @@
 
 mod faults;
 mod gate;
+mod held;
 mod job;
 mod permit;
 mod policy;
@@ -11,7 +12,7 @@ mod runs;
 pub use job::{Active, Stage};
 pub use permit::{PendingStart, StartPermit, Unspent};
 
-use sealrun_protocol::{JobId, message::Progress};
+use sealrun_protocol::{Epoch, JobId, message::Progress};
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
@@ -28,6 +29,8 @@ pub struct Scheduler {
     with_uploads: BTreeSet<JobId>,
     /// Orders jobs.
     accepted: u64,
+    /// The epoch's name, while a gap is open.
+    since_gap: Option<Epoch>,
     queue: queue::Queue,
     /// The jobs that await their sources. They have a limit of their own.
     awaiting: queue::Queue,
@@ -176,7 +179,7 @@ impl Scheduler {
 
     pub fn enqueue(&mut self, job: JobId, mut active: Active) {
         self.accepted += 1;
-        active.place.order = self.accepted;
+        active.place.order = held::order(&active, self.accepted, self.since_gap);
         self.queue.push(job, &active.place);
         self.with_uploads.extend(active.upload.map(|_| job));
         self.jobs.insert(job, active);

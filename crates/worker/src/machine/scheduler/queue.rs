@@ -40,7 +40,7 @@ struct User {
 pub struct Place {
     pub user: String,
     pub task: String,
-    /// Counts up as jobs are accepted.
+    /// Counts up as jobs are accepted, but those that a gap holds come last.
     pub order: u64,
     pub request_bytes: usize,
 }
@@ -162,6 +162,14 @@ impl Queue {
                 self.turns.remove(index);
                 self.taken = 0;
             }
+        }
+    }
+
+    /// Call it when the jobs' places have other orders.
+    pub fn reorder(&mut self, order_of: impl Fn(JobId) -> u64) {
+        for jobs in self.users.values_mut().flat_map(|user| user.tasks.values_mut()) {
+            jobs.iter_mut().for_each(|(order, job)| *order = order_of(*job));
+            jobs.make_contiguous().sort();
         }
     }
 

@@ -80,7 +80,8 @@ fn a_worker_that_outlives_its_mirrors_waits_for_its_owner() -> Result<(), Violat
         story.world.epoch_may_change = true;
         how.into_iter().for_each(|how| story.world.stop(WORKER, how));
         (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
-        assert_eq!(story.awaits_its_owner()?, [true; 2]);
+        let may_be_old = matches!(how, Some(Stop::PowerLoss));
+        assert_eq!(story.awaits_its_owner()?, [may_be_old, true, true]);
     }
     Ok(())
 }
@@ -96,7 +97,7 @@ fn a_worker_that_went_back_with_all_its_mirrors_waits_for_its_owner() -> Result<
     story.world.epoch_may_change = true;
     story.world.restore_in_place(0, site);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
-    assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    assert_eq!(story.awaits_its_owner()?, [true; 3]);
     Ok(())
 }
 
@@ -178,7 +179,7 @@ fn a_worker_whose_mirrors_all_went_back_waits_for_its_owner() -> Result<(), Viol
     story.run_a_new_job()?;
     story.world.stop(WORKER, Stop::PowerLoss);
     (0..3).for_each(|node| story.roll_back(node, &disks[node], Stop::Kill));
-    assert_eq!(story.awaits_its_owner()?, [true; 2]);
+    assert_eq!(story.awaits_its_owner()?, [true; 3]);
     Ok(())
 }
 
@@ -187,6 +188,9 @@ fn a_cancel_promises_nothing_of_a_key_that_may_have_been_forgotten() -> Result<(
     let mut story = Story::untampered()?;
     (0..3).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
     story.world.run_for(30 * SECOND)?;
+    // A request from before the gap may have run, and its cancel says so.
+    story.world.query(0, ClientMessage::Tasks);
+    story.world.run_for(SECOND)?;
     let job = story.submit("reagent", "FC2");
     story.world.run_for(30 * SECOND)?;
     story.world.cancel(0, job);
@@ -287,7 +291,7 @@ fn a_worker_sees_that_rebooted_mirrors_lack_what_they_confirmed() -> Result<(), 
         (0..2).for_each(|node| story.roll_back(node, &disks[node], Stop::PowerLoss));
         story.world.nodes[1].deaf_until = story.world.now + gap;
         story.world.run_for(gap)?;
-        assert_eq!(story.awaits_its_owner()?, [true; 2]);
+        assert_eq!(story.awaits_its_owner()?, [false, true, true]);
     }
     Ok(())
 }
@@ -337,9 +341,9 @@ impl Story {
         assert!(why.contains(&address) && why.contains("relay forget"), "{why}");
     }
 
-    /// Whether a reagent and another keyed job wait, through a restart and a plain `resume`, while
-    /// other work runs.
-    fn awaits_its_owner(&mut self) -> Result<[bool; 2], Violation> {
+    /// Whether a new keyless job, a reagent and another keyed job wait, through a restart and a plain
+    /// `resume`.
+    fn awaits_its_owner(&mut self) -> Result<[bool; 3], Violation> {
         self.world.run_for(30 * SECOND)?;
         self.world.stop(WORKER, Stop::PowerLoss);
         self.world.query(0, ClientMessage::Tasks);
@@ -347,12 +351,11 @@ impl Story {
         self.world.command(0, Command::Resume { pause: None, task: None });
         let keyless = Draft { key: None, ..self.draft("quick") };
         let other = self.world.submit(0, vec![keyless])[0];
-        self.step_until(|story| story.state(other).is_some())?;
-        let keyed = [("reagent", "FC2"), ("quick", "Q")].map(|it| self.submit(it.0, it.1));
+        let jobs = [other, self.submit("reagent", "FC2"), self.submit("quick", "Q")];
         self.world.run_for(60 * SECOND)?;
-        let have_waited = keyed.map(|job| self.state(job).is_none());
+        let have_waited = jobs.map(|job| self.state(job).is_none());
         self.world.end_a_pause(0);
-        self.step_until(|story| keyed.iter().all(|&job| story.state(job).is_some()))?;
+        self.step_until(|story| jobs.iter().all(|&job| story.state(job).is_some()))?;
         Ok(have_waited)
     }
 }

@@ -12,7 +12,7 @@ def case_an_original_does_not_run_its_copys_job_again():
         time.sleep(2)
         line.is_cut = True
         rig.kill("relay2")
-        start_a_copy(rig)
+        start_a_copy(rig, without=2)
         rig.cli("worker", "resume", "--dir", "copy")
         rig.cli("wait", job, "--wait", "60s")
         for name in ("copy", "relay0", "relay1"):
@@ -23,9 +23,11 @@ def case_an_original_does_not_run_its_copys_job_again():
             rig.start_relay(index)
         line.is_cut = False
         rig.cli("worker", "resume", "--dir", "w", ok=False)
-        rig.cli(
-            "run", "w", "spend", "tag=later", "--wait", "5s" if os.environ.get("CONTROL") else "90s", ok=False
-        )
+        if os.environ.get("CONTROL"):
+            rig.cli("run", "w", "spend", "tag=later", "--wait", "5s", ok=False)
+        else:
+            wait_for_a_gap(rig)
+            rig.cli("run", "w", "spend", "tag=later", "--wait", "90s")
         started_once(rig)
 
 
