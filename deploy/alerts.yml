@@ -157,6 +157,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Jobs on {{ $labels.instance }} cannot go on ({{ $labels.reason }}). `sealrun worker status` says more."
+      - alert: SealrunWorkerClocksDisagree
+        expr: sealrun_worker_disputed_seconds > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Requests for {{ $labels.instance }} wait, since its clock and its mirrors' disagree. `sealrun worker status` says more."
       - alert: SealrunWorkerPaused
         expr: (sealrun_worker_paused == 1 or sealrun_worker_paused_tasks > 0) and sealrun_worker_queued_jobs > 0
         for: 1h

@@ -150,6 +150,19 @@ tests:
               summary: "bad turns parties away. Add a node, or raise its limit on open files."
       - { eval_time: 20m, alertname: SealrunRelayFull }
 
+  - name: clocks that disagree for good, and for a moment
+    interval: 1m
+    input_series:
+      - { series: 'sealrun_worker_disputed_seconds{instance="bad"}', values: 86400x10 }
+      - { series: 'sealrun_worker_disputed_seconds{instance="good"}', values: 0x6 86400x1 0x2 }
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: SealrunWorkerClocksDisagree
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: bad }
+            exp_annotations:
+              summary: "Requests for bad wait, since its clock and its mirrors' disagree. `sealrun worker status` says more."
+
   - name: disks that fill within a day, and within a week
     interval: 1m
     input_series:

@@ -11,4 +11,4 @@ A left copy of the refused cancel would then spare that job.
 
 **Cost.** None.
 
-**Test.** `a_jump_that_the_journal_lacks_does_not_reorder_a_receipt_and_a_later_refusal`.
+**Test.** It went with that code, when skips were [replaced](../worker-time.md).

@@ -8,6 +8,6 @@
 
 **Fix.** What the mirrors take back of a catch-up is recorded as a skip.
 
-**Cost.** It is not forgiven across a restart. A job that is accepted in the glitch's first moment is still cancelled unstarted.
+**Cost.** It was not forgiven across a restart, and a job that was accepted in the glitch's first moment was cancelled unstarted. Both ended when skips were [replaced](../worker-time.md).
 
 **Test.** `testing/regressions/core/a-sole-nodes-clock-glitch-voids-later-left-jobs.py`.

@@ -9,4 +9,4 @@ was dated before the jump, since every later card shows that time or more. And o
 
 **What was tried.** The story `no_steps_of_a_workers_clock_start_a_request_after_its_true_lifetime` holds back 96 requests through steps of 2 minutes to 30 days, both ways.
 None ran after its true lifetime. 26 ran in time although the worker's clock had jumped past their deadlines, and that check would have counted them.
-It catches the mutant `a-jump-is-forgiven-twice`. The 25 themselves were not traced, since that client was not kept.
+The 25 themselves were not traced, since that client was not kept. Such a jump [no longer enters worker time](../worker-time.md).

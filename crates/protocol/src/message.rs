@@ -315,7 +315,8 @@ pub enum Wait {
     Claim,
     #[n(8)]
     #[error(
-        "the worker's clock and its mirrors' disagree on whether your grant or request has expired"
+        "the worker's clock and its mirrors' disagree on whether your grant or request has expired; \
+         `sealrun worker status` tells its owner more"
     )]
     Clocks,
     #[n(12)]

@@ -17,6 +17,7 @@ def keeps_its_dates(rig, mishap):
     before = dates(rig)
     for days in 0 if CONTROL else 400, 0:
         mishap(days)
+        rig.cli("worker", "confirm-time", "--dir", rig.folders["w"])  # It takes the wrong date for good.
         rig.cli("run", "w", "spend", f"tag={time.monotonic_ns()}", "seconds=4")
     after = dates(rig)
     need(

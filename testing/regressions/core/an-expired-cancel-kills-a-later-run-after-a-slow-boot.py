@@ -70,6 +70,7 @@ def case_a_node_whose_clock_stood_still_in_a_power_cut():
         stop(rig), rig.kill("relay0")
         set_clocks("+8d")
         rig.start_relay(0), start(rig)
+        rig.cli("worker", "confirm-time", "--dir", rig.folders["w"])
         later_run_survives(rig)
 
 

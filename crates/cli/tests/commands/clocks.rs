@@ -32,6 +32,8 @@ fn no_clock_makes_a_stored_result_expired() {
     lab.worker.kill();
     lab.worker = shifted(&lab, "+400d", "worker run --dir lab");
     eventually("it is back", || lab.run("workers --json").json()[0]["online"] == true);
+    lab.run("worker status --dir lab").exits(0).prints("this machine's clock has counted 1year");
+    lab.run("worker confirm-time --dir lab").exits(0);
     lab.run("run lab use name=ahead").exits(0);
     lab.worker.kill();
     lab.start_worker();

@@ -89,6 +89,8 @@ pub enum Command {
         pause: Option<String>,
         task: Option<String>,
     },
+    /// Counts the time on which the clocks disagree as passed. Answers `{"counted_ms": number}`.
+    ConfirmTime,
     /// Takes a job's ID, or a prefix that only one unfinished job has.
     Cancel {
         job: String,
@@ -257,6 +259,7 @@ impl<D: Disk> Worker<D> {
                     None => Ok(json!({ "pauses": self.pauses() })),
                 }
             }
+            Command::ConfirmTime => Ok(json!({ "counted_ms": self.confirm_time()? })),
             Command::Cancel { job: prefix } => self.cancel_by_prefix(&prefix)?,
             _ => Err("that command does not take --replace".into()),
         })

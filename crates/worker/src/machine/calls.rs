@@ -63,7 +63,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn handle_call(&mut self, from: Route, call: Call) -> Result {
-        if !self.serving || self.awaits_roster() {
+        if !self.serving || self.awaits_roster() || self.awaits_clocks() {
             self.backlog.hold_call(from, call);
             return Ok(());
         }

@@ -164,7 +164,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn join(&mut self, caller: Caller, secret: Secret) -> Result {
         let grant = self.state.grant_of(caller.user);
         let denial = match self.state.invites.get(&hash(secret)).cloned() {
-            Some(invite) if !self.state.has_passed(invite.expires_ms) => {
+            Some(invite) if !self.may_have_passed(invite.expires_ms) => {
                 let rival = self.rival(&invite.name, Some(caller.user));
                 let is_taken = rival.is_some() && rival != invite.replaces;
                 let taken = "the invitation's name belongs to somebody else now; ask for a new one";
@@ -183,6 +183,11 @@ impl<D: Disk> Worker<D> {
             }
             // The reply to this user's first try was lost.
             Some(invite) if grant.is_some_and(|grant| grant.name == invite.name) => None,
+            Some(invite) if self.is_disputed(invite.expires_ms) => Some(
+                "the worker's clock and its mirrors' disagree on whether the invitation has expired; \
+                 `sealrun worker status` tells its owner how to end that"
+                    .into(),
+            ),
             _ => Some("the invitation has expired, been used or been withdrawn".into()),
         };
         match denial {

@@ -90,7 +90,7 @@ impl<D: Disk> Worker<D> {
                 _ => {}
             }
         }
-        Ok((self.state.clock.for_reports(date_ms), jobs))
+        Ok((self.state.clock.past_skips(date_ms), jobs))
     }
 
     fn listed(&self, user: Address, accepted: &Accepted, filter: Filter) -> Option<Job> {
@@ -109,14 +109,14 @@ impl<D: Disk> Worker<D> {
         let mut ending = is_told.then(|| self.ending(job, known)).transpose()?;
         // A client dates these by the present card.
         let clock = &self.state.clock;
-        ending.iter_mut().for_each(|it| it.time_ms = clock.for_reports(it.time_ms));
+        ending.iter_mut().for_each(|it| it.time_ms = clock.past_skips(it.time_ms));
         Ok(Row {
             job,
             user: request.user,
             task: request.task().map(Into::into),
             params: request.params,
             key: request.key,
-            accepted_ms: clock.for_reports(accepted.time_ms()?),
+            accepted_ms: clock.past_skips(accepted.time_ms()?),
             running: matches!(
                 self.scheduler.progress(&job),
                 Some(Progress::Running | Progress::Storing)

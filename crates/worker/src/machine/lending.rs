@@ -154,7 +154,7 @@ impl<D: Disk> Worker<D> {
     fn is_long_rotated(&self, user: Address, former: Address) -> bool {
         let permits = self.state.grant_of(user).and_then(|grant| grant.permits.as_ref());
         let rotation = permits.and_then(|it| it.former_keys.iter().rfind(|it| it.0 == former));
-        rotation.is_some_and(|&(_, at_ms)| self.state.clock.time_ms() > at_ms + RETENTION_MS)
+        rotation.is_some_and(|&(_, at_ms)| self.upper_ms() > at_ms + RETENTION_MS)
     }
 
     /// A replaced key reads nothing, but a refusal would fail a job that the new one may yet release.

@@ -85,6 +85,11 @@ impl<D: Disk> Worker<D> {
                 "Worker time less the wall clock",
                 status.clock_offset_ms as f64 / 1e3,
             ),
+            (
+                "disputed_seconds",
+                "Time that only its own clock, or only its mirrors', has seen pass",
+                status.disputed_ms as f64 / 1e3,
+            ),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }

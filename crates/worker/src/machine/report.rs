@@ -66,6 +66,8 @@ pub struct Status {
     /// 1 while it starts, since it cannot count them yet.
     pub short_of_copies: usize,
     pub clock_offset_ms: u64,
+    /// The time that only this machine's clock, or only its mirrors', has seen pass.
+    pub disputed_ms: u64,
     pub floor_ms: u64,
     pub longest_commit_ms: u64,
     pub journal: sealrun_journal::Status,
@@ -119,12 +121,14 @@ impl<D: Disk> Worker<D> {
             waiting_for: self
                 .awaited_nodes()
                 .or_else(|| self.waiting())
+                .or_else(|| self.time_dispute())
                 .or_else(|| self.awaited_claims())
                 .or_else(|| self.journal.delayed_move()),
             settings_warning: self.settings.warning(),
             mirrors_full: self.space.are_mirrors_full(),
             short_of_copies: self.short_of_copies(),
             clock_offset_ms: self.state.clock.reading(0).offset_ms,
+            disputed_ms: self.disputed_ms(),
             floor_ms: self.state.floor_ms,
             longest_commit_ms: self.commits.times().longest.as_millis() as u64,
             journal: self.journal.status(),

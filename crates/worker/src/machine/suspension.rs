@@ -281,7 +281,7 @@ impl<D: Disk> Worker<D> {
     fn may_be_overdue(&self, job: JobId) -> bool {
         let replaced = self.state.voucher(&job).and_then(|it| it.replaced);
         self.scheduler.get(&job).is_some()
-            && replaced.is_some_and(|at| self.state.has_passed(at.time_ms + RETENTION_MS))
+            && replaced.is_some_and(|at| self.may_have_passed(at.time_ms + RETENTION_MS))
     }
 
     fn jobs_of(&self, name: &str) -> impl Iterator<Item = JobId> {

@@ -1,4 +1,6 @@
 //! Worker time, which never goes back, and how old the journal's entries are.
+//!
+//! A step ahead of the wall clock stays outside it, until `machine/time.rs` counts it.
 
 use super::record::Reading;
 use minicbor::{Decode, Encode};
@@ -10,13 +12,14 @@ use std::{
 
 /// Idle workers write a reading this often, so that their running time counts.
 pub const READING_INTERVAL_MS: u64 = 3600 * 1000;
-/// A shorter step of the clock costs a request little of its lifetime.
-const JUMP_MS: u64 = 60 * 1000;
-/// A machine with a flat battery makes one at each boot.
-const MAX_SKIPS: usize = 1024;
+/// Clocks that are compared over a network seem to differ by so much.
+pub const NOISE_MS: u64 = 2000;
+/// A shorter step ahead costs a request too little of its lifetime to need a witness.
+const STEP_MS: u64 = 10_000;
 const MARK_INTERVAL_MS: u64 = 600 * 1000;
 
-/// A span that worker time passed over at once.
+/// A span that release 0.5.0 or an earlier one passed over because of a wrong clock. It dated the
+/// receipts of older requests as if it had not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Skip {
     /// Where it landed.
@@ -24,6 +27,12 @@ pub struct Skip {
     pub to_ms: u64,
     #[n(1)]
     pub len_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Side {
+    Own,
+    Mirrors,
 }
 
 /// How far each side's clock has been seen to go back, and has yet to come forward again.
@@ -42,9 +51,8 @@ pub struct Clock {
     saved: Reading,
     /// The tick that `current.ran_ms` was last advanced to.
     counted: Option<Duration>,
+    wall_ms: u64,
     marks: VecDeque<Reading>,
-    /// The wall clock's last jump ahead, and the offset then.
-    jump: Option<(Skip, u64)>,
     /// Their lengths, by where they landed.
     skips: BTreeMap<u64, u64>,
     /// Each offset in the log, by the time of its first reading.
@@ -52,38 +60,57 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// Follows the wall clock while that runs steadily, and the tick across its steps.
     pub fn advance(&mut self, now: Now) {
         let counted = self.counted.get_or_insert(now.tick);
         let elapsed_ms = now.tick.saturating_sub(*counted).as_millis() as u64;
         *counted += Duration::from_millis(elapsed_ms);
-        let reading = &mut self.current;
-        reading.ran_ms += elapsed_ms;
-        if now.wall_ms + reading.offset_ms < reading.time_ms {
-            reading.offset_ms = reading.time_ms + elapsed_ms - now.wall_ms;
-        }
-        let to_ms = now.wall_ms + reading.offset_ms;
-        let len_ms = to_ms.saturating_sub(reading.time_ms + elapsed_ms);
-        if len_ms > JUMP_MS {
-            self.jump = Some((Skip { to_ms, len_ms }, reading.offset_ms));
-        }
-        reading.time_ms = to_ms;
+        self.current.ran_ms += elapsed_ms;
+        self.wall_ms = now.wall_ms;
+        let (own_ms, steady_ms) = (self.own_ms(), self.time_ms() + elapsed_ms);
+        let earliest_ms = self.time_ms().max(steady_ms.saturating_sub(NOISE_MS));
+        let is_steady = (earliest_ms..=steady_ms + STEP_MS).contains(&own_ms);
+        self.count(if is_steady { own_ms } else { steady_ms });
+        self.note_step_back(Side::Own, steady_ms.saturating_sub(own_ms));
     }
 
-    /// As much of the wall clock's last jump ahead as it has since taken back. `with_earlier` adds any
-    /// earlier steps back that no skip accounts for, since the jump may only have put those right.
-    pub fn retracted_ms(&self, with_earlier: bool) -> u64 {
-        let Some((jump, offset_ms)) = self.jump else { return 0 };
-        let others = self.skips.iter().filter(|(to_ms, _)| **to_ms != jump.to_ms);
-        let settled_ms =
-            if with_earlier { offset_ms.min(others.map(|it| it.1).sum()) } else { offset_ms };
-        jump.len_ms.min(self.current.offset_ms.saturating_sub(settled_ms))
+    /// Moves worker time on to this. A wall clock that is behind goes on from there.
+    pub fn count(&mut self, time_ms: u64) {
+        self.raise_to(time_ms);
+        self.current.offset_ms += self.time_ms().saturating_sub(self.own_ms());
+    }
+
+    pub fn note_step_back(&mut self, side: Side, back_ms: u64) {
+        if back_ms > NOISE_MS {
+            let sum_ms = self.current.steps_back.get_or_insert_default().of(side);
+            *sum_ms = sum_ms.saturating_add(back_ms);
+        }
+    }
+
+    /// Sets as much as it can of a step ahead against that side's steps back, and returns how much.
+    pub fn undo_steps_back(&mut self, side: Side, step_ms: u64) -> u64 {
+        let Some(steps) = &mut self.current.steps_back else { return 0 };
+        let undone_ms = step_ms.min(*steps.of(side));
+        *steps.of(side) -= undone_ms;
+        self.current.steps_back.take_if(|it| *it == StepsBack::default());
+        if let Side::Own = side {
+            self.current.offset_ms = self.current.offset_ms.saturating_sub(undone_ms);
+        }
+        undone_ms
+    }
+
+    /// What worker time would be, if it had kept pace with the wall clock.
+    pub fn own_ms(&self) -> u64 {
+        self.wall_ms + self.current.offset_ms
+    }
+
+    /// How far that is ahead.
+    pub fn gain_ms(&self) -> u64 {
+        self.own_ms().saturating_sub(self.time_ms())
     }
 
     pub fn apply_skip(&mut self, Skip { to_ms, len_ms }: Skip) {
         self.skips.insert(to_ms, len_ms);
-        if self.skips.len() > MAX_SKIPS {
-            self.skips.pop_first();
-        }
     }
 
     /// The length of the skip that landed there, or 0.
@@ -91,42 +118,25 @@ impl Clock {
         self.skips.get(&to_ms).copied().unwrap_or(0)
     }
 
-    pub fn skipped_after(&self, time_ms: u64) -> u64 {
-        self.skips.range(time_ms.saturating_add(1)..).map(|(_, len_ms)| len_ms).sum()
-    }
-
-    /// Moves an earlier time to where it is as far from now as it truly was.
+    /// Puts a time that an earlier release wrote in order with later ones. See [`Skip`].
     pub fn past_skips(&self, time_ms: u64) -> u64 {
         time_ms.saturating_add(self.skipped_after(time_ms))
     }
 
-    /// Likewise, and past a jump that the journal gets only once the mirrors have been heard. They
-    /// may yet show that this time did pass, so nothing may be decided by it.
-    pub fn for_reports(&self, time_ms: u64) -> u64 {
-        let time_ms = self.past_skips(time_ms);
-        let is_new = |it: &Skip| {
-            it.to_ms > time_ms
-                && !self.skips.contains_key(&it.to_ms)
-                && self.time_ms() < it.to_ms + JUMP_MS
-        };
-        let new_ms = self.last_jump().filter(is_new).map_or(0, |_| self.retracted_ms(true));
-        time_ms.saturating_add(new_ms)
+    pub fn skipped_after(&self, time_ms: u64) -> u64 {
+        self.skips.range(time_ms.saturating_add(1)..).map(|(_, len_ms)| len_ms).sum()
     }
 
-    /// What the wall clock showed at that worker time.
+    /// What the wall clock showed at that worker time, but for a step that nobody else saw.
     pub fn date_of(&self, time_ms: u64) -> u64 {
         // Only a later receipt, for a request from an older card, has a time within a skip.
         let next = self.skips.range(time_ms + 1..).next();
         let is_skipped = next.is_some_and(|(to_ms, len_ms)| time_ms + len_ms > *to_ms);
-        let time_ms = if is_skipped { self.for_reports(time_ms) } else { time_ms };
+        let time_ms = if is_skipped { self.past_skips(time_ms) } else { time_ms };
         let known = self.offsets.range(..=time_ms).next_back().or(self.offsets.first_key_value());
         let (&since_ms, &offset_ms) = known.unwrap_or((&0, &0));
         let skipped_ms = self.skipped_after(time_ms) - self.skipped_after(time_ms.max(since_ms));
         (time_ms + skipped_ms).saturating_sub(offset_ms)
-    }
-
-    pub fn last_jump(&self) -> Option<Skip> {
-        Some(self.jump?.0)
     }
 
     pub fn time_ms(&self) -> u64 {
@@ -155,7 +165,7 @@ impl Clock {
 
     /// Whether the wall clock has stepped back since the newest reading in the journal.
     pub fn has_stepped_back(&self) -> bool {
-        self.current.offset_ms > self.saved.offset_ms
+        self.current.offset_ms > self.saved.offset_ms + NOISE_MS
     }
 
     /// Takes note of a reading in the journal.
@@ -192,26 +202,30 @@ impl Clock {
     }
 }
 
+impl StepsBack {
+    fn of(&mut self, side: Side) -> &mut u64 {
+        match side {
+            Side::Own => &mut self.own_ms,
+            Side::Mirrors => &mut self.mirrors_ms,
+        }
+    }
+}
+
 fn are_apart(earlier: &Reading, later: &Reading, ms: u64) -> bool {
     earlier.time_ms + ms <= later.time_ms && earlier.ran_ms + ms <= later.ran_ms
 }
 
 #[test]
-fn a_jump_that_the_journal_lacks_does_not_reorder_a_receipt_and_a_later_refusal() {
+fn an_earlier_releases_skip_still_orders_and_dates_its_receipts() {
     const HOUR_MS: u64 = 3600 * 1000;
     let mut clock = Clock::default();
-    let glitch = |clock: &mut Clock, hours| {
-        for wall_ms in [0, hours * HOUR_MS, 0] {
-            clock.advance(Now { wall_ms, tick: Duration::ZERO });
-        }
-        clock.last_jump().unwrap()
-    };
-    let first = glitch(&mut clock, 1000);
-    clock.apply_skip(first);
-    glitch(&mut clock, 1);
-    // The request was dated before both, and has a day to live.
-    let accepted_ms = clock.time_ms() - clock.skipped_after(24 * HOUR_MS);
-    let refused_ms = clock.time_ms() + 1000;
-    assert_eq!(clock.past_skips(accepted_ms) + 1000, clock.past_skips(refused_ms));
-    assert_eq!(clock.past_skips(0), first.len_ms);
+    // At 10:00 the clock was 100 hours ahead for a moment. An hour later came a request from before.
+    for (hours, offset_hours) in [(9, 0), (110, 100)] {
+        let (time_ms, offset_ms) = (hours * HOUR_MS, offset_hours * HOUR_MS);
+        clock.apply(Reading { time_ms, offset_ms, ..Reading::default() });
+    }
+    clock.apply_skip(Skip { to_ms: 110 * HOUR_MS, len_ms: 100 * HOUR_MS });
+    assert_eq!(clock.past_skips(11 * HOUR_MS), 111 * HOUR_MS);
+    let dates = [9, 11, 112].map(|hours| clock.date_of(hours * HOUR_MS) / HOUR_MS);
+    assert_eq!(dates, [9, 11, 12]);
 }

@@ -257,6 +257,11 @@ fn a_request_waits_while_only_the_workers_clock_has_passed_its_deadline() {
             (bench.now.wall_ms, bench.mirror_ahead_ms) = (bench.now.wall_ms - year_ms, 0);
         }
         bench.pass(HOUR / 12);
+        if !is_taken_back {
+            bench.submit(OWNER, &request);
+            assert_eq!(bench.verdict(job), None);
+            bench.command(sealrun_worker::Command::ConfirmTime).unwrap().unwrap();
+        }
         bench.submit(OWNER, &request);
         let is_refused = matches!(bench.verdict(job), Some(Verdict::Refused(Reason::Expired, _)));
         assert_eq!((bench.runs(job) == 1, is_refused), (is_taken_back, !is_taken_back));

@@ -48,6 +48,7 @@ pub struct Shape {
     /// Whether the proxies capture what clients send, for [`Cluster::replay`].
     pub tape: bool,
     pub worker_env: Vec<(String, String)>,
+    pub node_env: Vec<(String, String)>,
 }
 
 pub struct Cluster {
@@ -81,6 +82,7 @@ impl Default for Shape {
             seed: 1,
             tape: false,
             worker_env: Vec::new(),
+            node_env: Vec::new(),
         }
     }
 }
@@ -141,6 +143,7 @@ impl Cluster {
             arguments.extend(zone.map(|zone| format!("--zone=zone{zone}").into()));
             let dir = self.dir.join(format!("servers/node{index}"));
             let mut daemon = Daemon::new(&self.relay_programs(), dir, arguments);
+            daemon.env = self.shape.node_env.clone();
             daemon.start()?;
             let front = self.start_proxies(proxy_port, address)?;
             self.nodes.push(Node { daemon, address, front, is_retired: false });

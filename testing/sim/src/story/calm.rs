@@ -1,7 +1,9 @@
 //! Once the faults stop, all work must finish and every mirror must catch up. The owner does only
 //! what the manual says: stop all copies but one, release that one if it is fenced, restart it if
 //! its status goes on asking for that, replace the lab's own mirrors if they are wiped, end pauses,
-//! and let a revoked guest back in for the results that are owed.
+//! end a dispute between clocks, and let a revoked guest back in for the results that are owed.
+
+mod clocks;
 
 use super::Story;
 use crate::{
@@ -21,6 +23,7 @@ use std::time::Duration;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// For each thing that a calm waits for.
 const PATIENCE: Duration = Duration::from_secs(180);
+const CLOCKS_PATIENCE: Duration = Duration::from_secs(25);
 const GUESTS_PATIENCE: Duration = Duration::from_secs(20);
 
 impl Story {
@@ -159,6 +162,7 @@ impl Story {
         pending: fn(&mut Self) -> Option<String>,
     ) -> Result<(), Violation> {
         let (give_up_at, mut restarted) = (self.world.now + PATIENCE, false);
+        let mut clocks_due_at = self.world.now + CLOCKS_PATIENCE;
         while let Some(what) = pending(self) {
             if self.world.now > give_up_at {
                 let status = self.world.status(self.only_copy());
@@ -170,6 +174,11 @@ impl Story {
             self.world.release(self.only_copy());
             self.world.end_a_pause(self.only_copy());
             self.mend_own_mirrors();
+            if self.world.now > clocks_due_at {
+                clocks_due_at = self.world.now + CLOCKS_PATIENCE;
+                self.end_a_dispute_of_clocks();
+                self.release_late_jobs();
+            }
             if self.world.now > give_up_at - PATIENCE + GUESTS_PATIENCE {
                 self.allow_a_waiting_guest();
             }

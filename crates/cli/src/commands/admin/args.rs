@@ -112,6 +112,11 @@ Example:
     },
     /// Finish the jobs that it has, and take no new ones until a reload or a restart
     Drain(Folder),
+    /// Count the time on which its clock and its mirrors' disagree as passed
+    ///
+    /// Requests that wait for the clocks are then refused as expired, and new ones are accepted. If a clock
+    /// is wrong, put that right instead: the requests then run.
+    ConfirmTime(Folder),
     /// Start no job until `resume`, across restarts too. Jobs are still accepted
     Pause {
         #[command(flatten)]

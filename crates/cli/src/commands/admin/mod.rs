@@ -130,6 +130,14 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         Command::Drain(at) => {
             order(at, Admin::Drain, "draining; `sealrun worker status` shows what is left").await
         }
+        Command::ConfirmTime(at) => {
+            let answer = ask(&at.dir, Admin::ConfirmTime).await?;
+            let done = match answer["counted_ms"] == 0 {
+                true => "the clocks agree, so nothing has changed",
+                false => "counted the disputed time; repeat any request that is refused as expired",
+            };
+            format.confirm(&answer, done)
+        }
         Command::Pause { at, task } => {
             let done =
                 "paused; running jobs carry on, and the rest wait for `sealrun worker resume`";

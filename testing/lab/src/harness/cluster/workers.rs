@@ -25,6 +25,14 @@ impl Cluster {
         granted.map(|joined| joined?).try_collect().await
     }
 
+    /// What each owner does who leaves a wrong clock as it is.
+    pub async fn confirm_time(&self) -> Result<()> {
+        for worker in &self.workers {
+            admin(&worker.daemon.dir, Command::ConfirmTime).await?;
+        }
+        Ok(())
+    }
+
     /// Rebuilds a wiped worker with its owner's identity, as a user would.
     pub async fn recover(&self, worker: usize) -> Result<()> {
         let Worker { daemon, address } = &self.workers[worker];

@@ -46,20 +46,26 @@ pub struct Options {
 struct Calendar {
     cluster: Cluster,
     crowd: Crowd,
-    /// The workers' clock, and the clocks of the clients that are ahead of it and behind it.
-    clocks: [FakeClock; 3],
+    /// The workers' clock, the clocks of the clients that are ahead of it and behind it, and the nodes'.
+    clocks: [FakeClock; 4],
     jobs_per_shift: usize,
 }
 
 pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let clock = |name, skew_s| FakeClock::new(stage.dir.join(name), HOUR_S + skew_s);
-    let clocks = [clock("right", 0)?, clock("ahead", SKEW_S)?, clock("behind", -SKEW_S)?];
+    let clocks = [
+        clock("right", 0)?,
+        clock("ahead", SKEW_S)?,
+        clock("behind", -SKEW_S)?,
+        clock("nodes", -SKEW_S)?,
+    ];
     let faults = Some(Faults { replay: 0.05, ..Faults::default() });
     let shape = Shape {
         workers: 2,
         faults,
         tape: true,
         worker_env: clocks[0].passing(),
+        node_env: clocks[3].wall_only(),
         ..Shape::default()
     };
     let cluster = Cluster::start(&stage.programs, &stage.dir, shape).await?;
@@ -129,6 +135,7 @@ impl Calendar {
                 self.pass(CARD_AGE_S).await?;
                 if jumping.contains(&0) {
                     self.retry(old).await?;
+                    self.cluster.confirm_time().await?;
                 }
                 self.crowd.start_afresh().await?;
                 self.shift().await?;

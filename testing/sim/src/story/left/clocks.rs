@@ -5,6 +5,7 @@ use crate::world::Role;
 use sealrun_protocol::job::Action;
 
 const SECOND: Duration = Duration::from_secs(1);
+const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * DAY.as_millis() as i64;
 
 #[test]
@@ -67,11 +68,10 @@ fn a_sole_mirror_shows_that_a_running_workers_clock_has_stood_still_for_hours() 
     story.world[Who::Node(0)].skew_ms = 8 * 3_600_000;
     story.world.switch_on(Who::Node(0));
     story.world.run_for(60 * SECOND)?;
-    let draft = story.draft("quick");
-    let next = story.world.submit(0, vec![draft])[0];
+    story.world.command(0, Command::ConfirmTime);
     story.world.run_for(60 * SECOND)?;
+    story.runs_a_job_at_once()?;
     assert!(!story.world.checker.has_run(job));
-    assert!(story.entry_at(0, next).is_some_and(|it| !it.is_open()));
     Ok(())
 }
 
@@ -103,6 +103,10 @@ fn an_expired_left_cancel_stops_a_job_that_was_accepted_after_its_deadline() -> 
     assert_eq!(story.world.status(0).map(|it| (it.keys, it.queued)), Some((1, 0)));
     assert!(!story.world.checker.has_run(job));
     Ok(())
+}
+
+fn mirrors(count: usize) -> Vec<Who> {
+    (0..count).map(Who::Node).collect()
 }
 
 fn on_three_nodes() -> Told<Story> {
@@ -139,6 +143,17 @@ impl Story {
         Ok(())
     }
 
+    /// Its request is dated by a new card.
+    fn runs_a_job_at_once(&mut self) -> Told {
+        self.world.query(0, ClientMessage::Card(1));
+        let draft = Draft { lifetime_ms: Some(60_000), ..self.draft("quick") };
+        self.world.run_for(2 * SECOND)?;
+        let job = self.world.submit(0, vec![draft])[0];
+        self.world.run_for(10 * SECOND)?;
+        assert!(self.world.checker.has_run(job));
+        Ok(())
+    }
+
     fn boot_at(&mut self, skew_ms: i64) -> Told {
         self.world[WORKER].skew_ms = skew_ms;
         self.world.switch_on(WORKER);
@@ -146,7 +161,7 @@ impl Story {
     }
 }
 
-/// Worker time counts each jump ahead, so only true time can say whether a request had expired.
+/// Only true time can say whether a request had expired.
 #[test]
 fn no_steps_of_a_workers_clock_start_a_request_after_its_true_lifetime() -> Told {
     const LIFETIME: Duration = Duration::from_secs(90);
@@ -179,5 +194,115 @@ fn no_steps_of_a_workers_clock_start_a_request_after_its_true_lifetime() -> Told
         }
     }
     assert!(forgiven > 0);
+    Ok(())
+}
+
+/// One side's clock steps far, at any moment, and is put right in the end. The other keeps time.
+#[test]
+fn large_steps_of_one_sides_clocks_change_no_answer() -> Told {
+    const LIFETIME: Duration = Duration::from_secs(4 * 3600);
+    const SKEWS_HOURS: [i64; 6] = [0, 9, -9, 720, -720, 8760];
+    let mut answers = [0; 2];
+    for seed in 0..40 {
+        let mut dice = Dice::new(seed);
+        let nodes = dice.pick(&[1, 3]);
+        let mut story = on_nodes(nodes)?;
+        let side = if dice.percent(50) { vec![WORKER] } else { mirrors(nodes) };
+        let lifetime_ms = Some(LIFETIME.as_millis() as u64);
+        story.world.lose_link(Who::Client(0), Role::Control);
+        let draft = Draft { lifetime_ms, ..story.draft("quick") };
+        let job = story.world.submit(0, vec![draft])[0];
+        let made_at = story.world.now;
+        story.world.switch_off(Who::Client(0));
+        for skew_hours in Vec::from_iter((0..4).map(|_| dice.pick(&SKEWS_HOURS)).chain([0])) {
+            let is_off = dice.percent(50);
+            if is_off {
+                story.world.switch_off(WORKER);
+            }
+            side.iter().for_each(|&who| story.world[who].skew_ms = skew_hours * HOUR_MS);
+            story.world.leap(dice.pick(&[SECOND, SECOND, 5400 * SECOND]));
+            if is_off {
+                story.world.switch_on(WORKER);
+            }
+            story.world.run_for(dice.pick(&[SECOND, 90 * SECOND]))?;
+        }
+        let is_late = story.world.now - made_at > LIFETIME;
+        story.world.switch_on(Who::Client(0));
+        story.world.run_for(90 * SECOND)?;
+        assert!(story.entry_at(0, job).is_some_and(|it| !it.is_open()), "seed {seed}");
+        assert_eq!(story.world.checker.has_run(job), !is_late, "seed {seed}");
+        answers[usize::from(is_late)] += 1;
+    }
+    assert!(answers.iter().all(|&count| count > 0), "{answers:?}");
+    Ok(())
+}
+
+#[test]
+fn a_jump_that_outlasts_a_restart_expires_no_left_job() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(WORKER);
+    story.leave_lasting(DAY)?;
+    for _ in 0..2 {
+        story.boot_at(YEAR_MS)?;
+        let status = story.world.status(0).expect("it runs");
+        assert!(status.waiting_for.is_some_and(|it| it.contains("worker confirm-time")));
+        assert_eq!((status.keys, story.left_bytes().is_some()), (0, true));
+        story.world.switch_off(WORKER);
+    }
+    story.boot_at(0)?;
+    assert_eq!(story.world.status(0).map(|it| (it.keys, it.disputed_ms)), Some((1, 0)));
+    Ok(())
+}
+
+/// It looks like a clock that is ahead, so it is the owner who says that the time has passed.
+#[test]
+fn mirrors_that_hide_a_workers_absence_start_no_expired_request() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(WORKER);
+    story.leave_lasting(3600 * SECOND)?;
+    story.world.leap(2 * 3600 * SECOND);
+    mirrors(3).into_iter().for_each(|who| story.world[who].skew_ms = -2 * HOUR_MS);
+    story.boot_at(0)?;
+    story.world.command(0, Command::ConfirmTime);
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(60 * SECOND)?;
+    assert_eq!(story.world.status(0).map(|it| (it.keys, it.disputed_ms)), Some((0, 0)));
+    story.runs_a_job_at_once()
+}
+
+/// To the worker, a suspend is a step of every wall clock.
+#[test]
+fn a_suspend_with_one_node_down_delays_and_refuses_no_new_job() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(Who::Node(2));
+    for night in 1..=3 {
+        for who in story.world.everyone() {
+            story.world[who].skew_ms = night * 14 * HOUR_MS;
+        }
+        story.runs_a_job_at_once()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_job_that_may_have_come_late_stays_held_until_it_is_released_or_a_week_has_passed() -> Told {
+    for is_released in [true, false] {
+        let mut story = on_three_nodes()?;
+        mirrors(3).into_iter().for_each(|who| story.world[who].skew_ms = 240_000);
+        let draft = Draft { lifetime_ms: Some(120_000), ..story.draft("quick") };
+        let job = story.world.submit(0, vec![draft])[0];
+        for time in [SECOND, 6 * DAY] {
+            story.world.leap(time - SECOND);
+            story.world.run_for(90 * SECOND)?;
+            assert_eq!(story.world.status(0).map(|it| it.suspended), Some(1));
+        }
+        match is_released {
+            true => story.release_late_jobs(),
+            false => story.world.leap(DAY),
+        }
+        story.world.run_for(90 * SECOND)?;
+        assert!(story.entry_at(0, job).is_some_and(|it| !it.is_open()));
+        assert_eq!(story.world.checker.has_run(job), is_released);
+    }
     Ok(())
 }
