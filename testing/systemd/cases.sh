@@ -155,6 +155,19 @@ case_an_ssh_agent_fails_nothing_and_arguments_stay_private() {
   check_that_arguments_are_private peeper
 }
 
+case_stopping_the_slots_unit_ends_no_job() {
+  trap 'systemctl stop sealrun-{jobs,worker,slots}@w; systemctl start sealrun-worker@w' EXIT
+  start spared 'echo whole >reads'
+  systemctl stop sealrun-slots@w
+  # A new shim takes no job without its cgroup, until the worker has been restarted.
+  for shim in $(pgrep -x job-shim); do pgrep -P "$shim" >/dev/null || kill -KILL "$shim"; done
+  await sh -c "journalctl --unit sealrun-worker@w | grep -q 'waits for its cgroup'"
+  systemctl restart sealrun-worker@w || fail "the worker does not restart"
+  start beside 'echo whole >reads'
+  expect beside succeeded
+  expect spared succeeded
+}
+
 # run_with NAME UNIT LINE WORDS OF THE WARNING
 run_with() {
   systemctl stop sealrun-jobs@w sealrun-worker@w sealrun-slots@w
@@ -195,7 +208,7 @@ done
 [ $short = 1 ] || echo "all cases hold"
 
 # The machine powers off when this script ends.
-chmod a+w /dev/ttyS0
-start last 'until [ "$(systemctl is-system-running)" = stopping ]; do sleep 0.2; done; sleep 5
-  echo "the shutdown waited for the job" >/dev/ttyS0'
-release last
+start last "sleep 10; echo '<0>the shutdown waited for the job' >$lab/last.said"
+systemd-run --quiet -p "ExecStop=touch $lab/last.go" sleep infinity
+# This stops after the worker's units.
+systemd-run --quiet -p Before=sealrun-slots@w.service -p "ExecStop=dd status=none if=$lab/last.said of=/dev/kmsg" sleep infinity
