@@ -10,5 +10,6 @@
 commit of the same term was rejected, since a whole-disk clone has that term too.
 
 **Cost.** Commits then take the two syncs in turn. A full disk holds no entry back, so a power cut on one can still pause the task.
+A `require_key` task [now pauses after any lost run](a-clone-drove-its-cut-off-originals-instrument.md), so this holds only for other tasks.
 
 **Test.** `testing/regressions/known/a-power-cut-in-a-commit-pauses-an-instrument.py`.

@@ -30,6 +30,7 @@ in none of 60 afterwards. The exception stays only for `worker recover`, which i
 
 **The limit.** A clone of the whole disk that is made during the run, keeps the machine's ID and misses no entry has the same files as a
 worker after a power cut. To pause there would stop an unattended instrument after each one, which is what `pause_on_interrupt` is for.
+A `require_key` task [now always pauses](a-clone-drove-its-cut-off-originals-instrument.md).
 
 **Tests.** The simulator's mutants `recovery-does-not-pause`, `clone-does-not-pause` and `copy-passes-for-a-power-cut`. In `testing/regressions/core/`:
 `copy-and-cut-off-original-drive-one-instrument.py`, `cloned-machine-skips-the-rest.py`, `copy-made-during-a-run-drives-the-same-instrument.py`, and
