@@ -5,5 +5,6 @@
 - **Cause.** Only a gap began a census, and mirrors that agree show none. Yet the worker that ran the key still had it.
 - **Fix.** A host whose disk is new, damaged or old begins a census. Its journal remembers that the disk went back until that is committed.
 - **Tests.** `fleet/a-rebuilt-coordinator-trusts-mirrors-that-hide-a-key.py`, and the story `a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree`.
-- **Cost.** After such a start, reagents wait until every worker has uploaded its keys or is given up. A running worker notices within 30 s.
+- **Cost.** After such a start, reagents wait until every worker has uploaded its keys or is given up. An idle worker calls only every 30 s, which
+  failed `fleet/restored-backup-leaves-the-fleet.py`, so the host now calls each worker first.
 - **What remains.** Such mirrors can still hide the host's own keys, and a worker of which no other has heard.

@@ -7,6 +7,7 @@ mod book;
 mod import;
 mod keys;
 mod office;
+mod summons;
 mod table;
 mod tasks;
 #[cfg(test)]
@@ -29,9 +30,11 @@ use sealrun_protocol::{
     route::{LinkCommand, LinkEvent},
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use summons::Summons;
 
 pub struct Coordinator {
     takeover: Takeover,
+    summons: Summons,
     /// They are random, so a restart that loses them only costs each worker a round trip.
     turns: BTreeMap<Address, u64>,
     /// Each worker's last batch, by its call's number, in case the answer was lost.
@@ -60,11 +63,13 @@ pub struct Reply {
 impl Coordinator {
     pub fn new(identity: Arc<Identity>, mut rng: Rng) -> Self {
         let (turns, answered) = Default::default();
-        Self { takeover: Takeover::new(identity, rng.fork()), turns, answered, rng }
+        let summons = Summons::new(identity.clone(), rng.fork());
+        Self { takeover: Takeover::new(identity, rng.fork()), summons, turns, answered, rng }
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent) {
         self.takeover.handle_link(event);
+        self.summons.handle_link(event);
     }
 
     /// A session has proved the caller's address.
@@ -109,15 +114,16 @@ impl Coordinator {
 
     /// Journal what it returns, and call it again until that is nothing.
     pub fn poll_records(&mut self, cx: Context, now: Duration) -> Vec<Record> {
+        self.summons.begin_if_due(cx, now);
         self.takeover.poll_records(cx, now)
     }
 
     pub fn poll_command(&mut self, now: Duration) -> Option<LinkCommand> {
-        self.takeover.poll_command(now)
+        self.takeover.poll_command(now).or_else(|| self.summons.poll_command(now))
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.takeover.poll_timeout()
+        self.takeover.poll_timeout().into_iter().chain(self.summons.poll_timeout()).min()
     }
 
     fn handle_batch(

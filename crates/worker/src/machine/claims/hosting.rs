@@ -22,6 +22,13 @@ impl<D: Disk> Worker<D> {
         caller: Caller,
         call: Call,
     ) -> Result {
+        // The coordinator's host calls when it wants this worker's keys.
+        if let Some(claims) = &mut self.claims
+            && call.question == Question::Status
+            && claims.view.as_ref().is_some_and(|it| it.address == Some(caller.user))
+        {
+            claims.ask_soon();
+        }
         let is_worker =
             || self.roster().is_some_and(|it| it.name_of(Kind::Worker, caller.user).is_some());
         let answer = match call.question {

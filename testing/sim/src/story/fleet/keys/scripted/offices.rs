@@ -239,6 +239,22 @@ fn a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree() ->
 }
 
 #[test]
+fn a_restored_host_need_not_wait_for_idle_workers_to_call() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let backup = lab.instrument(HUB).copy();
+    lab.world().stop(Who::Instrument(HUB), Stop::Kill);
+    lab.turn_on(HUB);
+    lab.idle(10)?;
+    [0, 1].into_iter().try_for_each(|at| lab.spend(at).map(drop))?;
+    lab.restore(HUB, backup);
+    lab.turn_on(HUB);
+    let key = lab.new_key();
+    lab.run(1, key);
+    lab.idle(15)?;
+    lab.expect_start(key, "it waited for an idle worker's next call")
+}
+
+#[test]
 fn a_key_that_both_records_have_lost_waits_for_its_workers_owner() -> Told {
     let mut lab = Lab::with_hub(0)?;
     lab.appoint(ADA, 0, false)?;
