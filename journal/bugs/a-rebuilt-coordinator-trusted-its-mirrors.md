@@ -7,4 +7,7 @@
 - **Tests.** `fleet/a-rebuilt-coordinator-trusts-mirrors-that-hide-a-key.py`, and the story `a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree`.
 - **Cost.** After such a start, reagents wait until every worker has uploaded its keys or is given up. An idle worker calls only every 30 s, which
   failed `fleet/restored-backup-leaves-the-fleet.py`, so the host now calls each worker first.
-- **What remains.** Such mirrors can still hide the host's own keys, and a worker of which no other has heard.
+- **A second round.** The story ran the key twice once its timing changed. A restored disk that bid for a term before its first copied entry came took
+  that entry's term for one of its own, and so for a power cut's loss. It now compares with the term that it had when it was opened.
+- **What remains.** A backup from the host's last term, or a crash between that bid and that entry, passes for a power cut.
+  Such mirrors can also hide the host's own keys, and a worker of which no other has heard.

@@ -39,6 +39,8 @@ pub(crate) struct Log<D> {
     reserve: Reserve,
     eraser: Eraser,
     marks: Marks,
+    /// The highest that this disk had bid for when it was opened.
+    opened_term: u64,
     /// Whether the disk had room for `marks`.
     marks_saved: bool,
     /// The dead mirrors in `marks` have changed since the disk was given them.
@@ -104,6 +106,7 @@ impl<D: Disk> Log<D> {
             eraser: Eraser::default(),
             sealer,
             rng,
+            opened_term: marks.term,
             marks,
             marks_saved: true,
             dead_changed: false,

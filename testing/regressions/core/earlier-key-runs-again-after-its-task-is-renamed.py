@@ -36,12 +36,13 @@ def case_a_cancel_does_not_call_it_unused():
 
 def case_the_fleet_keeps_its_claim():
     with Rig() as rig:
-        fleet(rig), add_fleet_worker(rig, "seq2"), invite(rig, "bob")
+        fleet(rig), invite(rig, "bob")
         rig.folders["w"] = rig.dir / "seq"
         rig.cli("run", "seq", "spend", "tag=warm")
         if not CONTROL:
             change_tasks(rig, "require_key = true", "require_key = false")
         rig.cli("run", "seq", "reagent", "tag=FC1", "--key", "FC1")
+        add_fleet_worker(rig, "seq2")
         for old, new in (
             ("require_key = false", "require_key = true"),
             ("tasks.reagent]", "tasks.reagent2]"),
@@ -49,7 +50,10 @@ def case_the_fleet_keeps_its_claim():
             change_tasks(rig, old, new)
             time.sleep(2)
         rig.job("cancel", "seq/FC1", user="bob")
-        rig.job("run", "seq2", "reagent", "tag=FC1", "--key", "FC1", user="bob")
+        # Bob's own home would send nothing.
+        invite(rig, "carl")
+        job = rig.job("run", "seq2", "reagent", "tag=FC1", "--key", "FC1", user="carl")
+        need(job["state"] == "conflict", f"the second worker's job is {job['state']}")
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times")
 
 

@@ -99,8 +99,8 @@ impl<D: Disk> Log<D> {
 
     /// Comes before the copy, which leaves no other trace. False means that the disk is full.
     fn note_behind(&mut self, term: u64) -> Result<bool> {
-        // A term is in the marks before its first entry is sent.
-        let is_old = term > self.marks.term || self.marks.held == (0, 0);
+        // A term is in the marks before its first entry is sent. This start's bid may come before the copy.
+        let is_old = term > self.opened_term || self.marks.held == (0, 0);
         let is_news = is_old && self.marks.went_back.replace(true).is_none();
         if self.was_behind() && self.marks_saved && !is_news {
             return Ok(true);

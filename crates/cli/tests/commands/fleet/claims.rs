@@ -139,7 +139,9 @@ fn a_job_that_is_out_of_the_queue_when_its_task_gains_require_key_meets_its_riva
     lab.run("submit seq2 copy input=sealrun://seq1/S/part --key FC1").exits(0);
     let marked = lab.read("tasks.toml").replace("[tasks.copy]", "[tasks.copy]\nrequire_key = true");
     lab.write("tasks.toml", marked);
-    lab.run("worker reload --dir seq2").exits(0);
+    for worker in ["hub", "seq1", "seq2"] {
+        lab.run(&format!("worker reload --dir {worker}")).exits(0);
+    }
     second.kill();
     let _second = lab.run_worker("seq2");
     lab.release("source");

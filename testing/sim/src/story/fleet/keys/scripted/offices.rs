@@ -219,7 +219,11 @@ fn a_host_that_has_forgotten_its_appointment_trusts_no_second_handover() -> Told
 
 #[test]
 fn a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree() -> Told {
-    let mut lab = Lab::with_hub(0)?;
+    // In some, the host bids for a term before it has copied an entry.
+    (0..6).try_for_each(|seed| restore_the_host_under_lies(Lab::with_hub(seed)?))
+}
+
+fn restore_the_host_under_lies(mut lab: Lab) -> Told {
     let backup = lab.instrument(HUB).copy();
     lab.world().stop(Who::Instrument(HUB), Stop::Kill);
     lab.turn_on(HUB);
