@@ -37,7 +37,7 @@ pub struct Coordinator {
     /// Rebuild it there from every worker's keys, since its last host is gone for good
     #[arg(long, requires = "worker")]
     pub recover: bool,
-    /// Stop waiting for this worker's keys, which may then run again, or for this administrator. May be repeated
+    /// Stop waiting for this worker's keys, which may then run again, or for this administrator. WORKER/TASK lets that task lack require_key there. May be repeated
     #[arg(long, value_name = "WORKER")]
     pub without: Vec<String>,
     /// Wait this long for it to give out keys, and exit with 14 if it does not
