@@ -3,10 +3,12 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -30,6 +32,7 @@ class Daemon:
     folder: Path
     log: Path
     env: dict[str, str] = field(default_factory=dict)  # Beside this process's own.
+    given_up: set[str] = field(default_factory=set)  # The mirrors that its owner has declared dead.
 
     def __post_init__(self) -> None:
         self.crashes: list[float] = []  # When it lost its children or its disk.
@@ -100,13 +103,42 @@ class Daemon:
         except CommandFailed:
             return {}
 
+    @contextmanager
+    def giving_up_silent_mirrors(self) -> Iterator[None]:
+        """Its owner declares them dead, for as long as the worker says that its old or new disk needs them."""
+
+        def follow_the_advice() -> None:
+            while not is_over.wait(0.2):
+                journal = self.status().get("journal", {})
+                if "this worker's disk is new" in (journal.get("waiting_for") or ""):
+                    for address in re.findall(r"sr1\w+", journal["waiting_for"]):
+                        with suppress(CommandFailed):  # A recovery may have ended meanwhile.
+                            sealrun("worker", "mirrors", "--dir", self.folder, "--declare-dead", address)
+                            self.given_up.add(address)
+
+        is_over, owner = threading.Event(), threading.Thread(target=follow_the_advice)
+        owner.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            owner.join()
+
+    def take_back_mirrors(self) -> None:
+        if self.given_up:
+            self.stop()
+            sealrun("worker", "release", "--dir", self.folder)
+            self.given_up.clear()
+            self.start()
+
     def is_mirrored(self, mirrors: int = 3, level: bool = False) -> bool:
         """Whether this worker serves, with that many mirrors that answer and, if asked, do not lag."""
         if not (status := self.status()):
             return False
         members = [mirror for mirror in status["journal"]["mirrors"] if mirror["role"] == "member"]
         answering = sum(m["state"] == "answering" and not (level and m["lag"]) for m in members)
-        return status["state"] == "serving" and (len(members), answering) == (3, mirrors)
+        seats = {mirror["address"] for mirror in members} | self.given_up
+        return status["state"] == "serving" and (len(seats), answering) == (3, mirrors)
 
 
 def until(what: str, condition: Callable[[], bool], step: float = 0.2) -> None:

@@ -281,10 +281,12 @@ class World:
                 witness.kill()
             for relay in majority:
                 relay.start()
-            self._recover(worker) if wipe else worker.roll_back()
-            worker.start()
-            until("a worker to serve with two mirrors", partial(worker.is_mirrored, 2))
+            with worker.giving_up_silent_mirrors():
+                self._recover(worker) if wipe else worker.roll_back()
+                worker.start()
+                until("a worker to serve with two mirrors", partial(worker.is_mirrored, 2))
             witness.start()
+            worker.take_back_mirrors()
 
     def _apart(self, worker: str, user: str) -> tuple[Load, Daemon, Path]:
         load = Load(self._only(worker), [user], self.folder / "homes", self.folder / f"record-{user}", 60)

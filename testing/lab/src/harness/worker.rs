@@ -38,6 +38,28 @@ impl Worker {
         })
     }
 
+    /// An owner who declares silent mirrors dead when the worker's new or old disk waits for them.
+    pub fn give_up_silent_mirrors(&self) -> tokio::task::JoinHandle<()> {
+        let dir = self.daemon.dir.clone();
+        tokio::spawn(async move {
+            loop {
+                let journal = journal_status(&dir).await.unwrap_or_default();
+                let why = journal["waiting_for"].as_str().filter(|it| it.contains("disk is new"));
+                for mirror in why.unwrap_or_default().split(['(', ')']).flat_map(str::parse) {
+                    admin(&dir, Command::DeclareDead { mirror }).await.ok();
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        })
+    }
+
+    /// Takes those declarations back, which needs a restart.
+    pub async fn take_back_mirrors(&mut self) -> Result<()> {
+        self.daemon.terminate().await?;
+        sealrun_worker::release(&self.daemon.dir)?;
+        self.daemon.start()
+    }
+
     /// Waits until it leads and `count` members of its mirror set hold all that it had committed.
     pub async fn until_mirrored(&self, count: usize) -> Result<()> {
         let mut target = None;

@@ -2,6 +2,7 @@
 //!
 //! Each result must stay fetchable. In the end a zone is dark, and the workers return with their
 //! own disks, old ones or none. Each must run its queue, with no pause but the one that it left with.
+//! The owners of those whose disks went back must first give the dark zone's mirror up.
 
 use super::{Mix, Stage, Verdict, positive, round};
 use crate::{
@@ -73,6 +74,9 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
 
     let Site { mut cluster, mut crowd, mut verdict, .. } = site;
     crowd.settle(&mut cluster, PATIENCE).await?;
+    for (_, worker) in cluster.workers.iter_mut().enumerate().filter(|(index, _)| index % 3 != 0) {
+        worker.take_back_mirrors().await?;
+    }
     cluster.start_all()?;
     cluster.until_all_clear().await?;
     let findings = stage.conclude(&mut cluster, &mut crowd, &mut verdict).await?;
@@ -147,8 +151,10 @@ impl Site<'_> {
     async fn bring_workers_back(&mut self) -> Result<()> {
         self.stage.say("the workers return");
         let cluster = &mut self.cluster;
+        let mut owners = Vec::new();
         for index in 0..cluster.workers.len() {
             let backup = backup(cluster, index);
+            owners.extend((index % 3 != 0).then(|| cluster.workers[index].give_up_silent_mirrors()));
             match index % 3 {
                 0 => {}
                 1 => cluster.workers[index].daemon.restore(&backup).await?,
@@ -167,6 +173,7 @@ impl Site<'_> {
             self.verdict.require(has_only_its_own, format!("worker {index} has pauses {pauses}"));
             worker.admin(Command::Resume { pause: None, task: None }).await?;
         }
+        owners.iter().for_each(|owner| owner.abort());
         Ok(())
     }
 }

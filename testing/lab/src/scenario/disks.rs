@@ -254,8 +254,11 @@ impl Trial<'_> {
         if let Some(node) = self.cluster.nodes.get_mut(1) {
             node.daemon.kill().await?;
         }
+        let owner = self.cluster.workers[VICTIM].give_up_silent_mirrors();
         self.rebuild_victim().await?;
+        owner.abort();
         self.beat().await?;
+        self.cluster.workers[VICTIM].take_back_mirrors().await?;
         self.cluster.start_all()
     }
 

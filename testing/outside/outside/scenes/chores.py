@@ -161,11 +161,12 @@ def chores_while_off(rig: Rig) -> None:
         when = "after every chore, with a node down"
         _each(lambda it: it.owed.expect(RULE, when), absentees)
         _each(lambda it: it.expect_taken_away(when), absentees)
-        rig.recover()
-        rig.workers["w1"].roll_back()
-        for name in ("w1", "w2"):
-            rig.workers[name].start()
-        _each(lambda it: it.expect_back(returns[it.name]), absentees)
+        with rig.workers["w0"].giving_up_silent_mirrors(), rig.workers["w1"].giving_up_silent_mirrors():
+            rig.recover()
+            rig.workers["w1"].roll_back()
+            for name in ("w1", "w2"):
+                rig.workers[name].start()
+            _each(lambda it: it.expect_back(returns[it.name]), absentees)
     live.expect(RULE, "after the chores that it ran through")
 
 

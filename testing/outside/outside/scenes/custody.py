@@ -109,13 +109,15 @@ def inputs_of_a_queue(rig: Rig) -> None:
         user.submit(tag := f"queued-{n}", f"input={reads}", task="with-input")
         for daemon in (rig.workers["w0"], relay):
             daemon.kill(shims=True)
-        rig.recover()
+        with rig.workers["w0"].giving_up_silent_mirrors():
+            rig.recover()
         until("the worker to serve", lambda: rig.workers["w0"].is_mirrored(2))
         rig.must("resume")
         job = rig.person().wait(f"w0/{tag}")
         is_read = hashlib.sha256(data).hexdigest() in (job.get("stdout") or "")
         rig.expect(75, f"an accepted input outlasts the worker's disk, with node {n} down", is_read, job)
         relay.start()
+        rig.workers["w0"].take_back_mirrors()
         rig.await_level()
 
 

@@ -120,7 +120,8 @@ def withdrawn_and_restored(rig: Rig) -> None:
     away.start()
     worker.start()
     expect_unread("from a restored worker, as it starts")
-    until("the worker to serve", partial(worker.is_mirrored, 2))
+    with worker.giving_up_silent_mirrors():
+        until("the worker to serve", partial(worker.is_mirrored, 2))
     expect_unread("from a restored worker")
     for user in ("revoked", "replaced", "rotated"):
         rig.person(user).run(f"late-{user}", "--wait=2s")
