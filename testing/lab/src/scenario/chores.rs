@@ -154,7 +154,8 @@ impl Site<'_> {
         let mut owners = Vec::new();
         for index in 0..cluster.workers.len() {
             let backup = backup(cluster, index);
-            owners.extend((index % 3 != 0).then(|| cluster.workers[index].give_up_silent_mirrors()));
+            owners
+                .extend((index % 3 != 0).then(|| cluster.workers[index].give_up_silent_mirrors()));
             match index % 3 {
                 0 => {}
                 1 => cluster.workers[index].daemon.restore(&backup).await?,

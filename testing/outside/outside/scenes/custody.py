@@ -79,9 +79,11 @@ def worker_lost_with_a_node_down(rig: Rig) -> None:
         owed.add(user, f"before-{n}")
         for daemon in (rig.workers["w0"], relay):
             daemon.kill(shims=True)
-        rig.recover()
+        with rig.workers["w0"].giving_up_silent_mirrors():
+            rig.recover()
         owed.expect(75, f"with the worker's disk lost and node {n} down")
         relay.start()
+        rig.workers["w0"].take_back_mirrors()
         rig.await_level()
 
 
