@@ -105,7 +105,7 @@ class Daemon:
 
     @contextmanager
     def giving_up_silent_mirrors(self) -> Iterator[None]:
-        """Its owner declares them dead, for as long as the worker says that its old or new disk needs them."""
+        """Its owner declares them dead whenever the worker says that its old or new disk needs them."""
 
         def follow_the_advice() -> None:
             while not is_over.wait(0.2):
