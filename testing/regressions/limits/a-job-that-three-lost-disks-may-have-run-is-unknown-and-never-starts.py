@@ -1,9 +1,10 @@
-"""A worker and two of three nodes lose their disks while a job is queued. CONTROL=1 spares the nodes."""
+"""A worker and two of three nodes lose their disks while a job is queued. Those disks may have held its start and its
+outcome, so the rebuilt worker signs no outcome, and does not start it. CONTROL=1 spares the nodes."""
 
-from steps import *
+from sites import *
 
 
-def case_a_job_that_one_mirror_still_has_gets_an_outcome():
+def case_the_worker_says_that_it_does_not_know():
     with Rig(relays=3) as rig:
         rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "spend", "tag=warm")
@@ -19,8 +20,11 @@ def case_a_job_that_one_mirror_still_has_gets_an_outcome():
             rig.start_relay(2)
         lose_the_workers_disk(rig)
         rig.cli("worker", "resume", "--dir", "w", ok=False)
-        state = rig.job("wait", job["job"], "--wait", "60s")["state"]
-        need(state in ("succeeded", "failed", "cancelled", "interrupted"), f"the accepted job is {state}")
+        end_pauses(rig, "w")
+        end = rig.job("wait", job["job"], "--wait", "60s")
+        rig.cli("run", "w", "spend", "tag=next", "--wait", "60s")
+        expected = ("succeeded", True, 1) if os.environ.get("CONTROL") else ("unknown", None, 0)
+        need((end["state"], end["started"], rig.starts()["a"]) == expected, f"{end}, after {rig.starts()}")
 
 
 main(globals())

@@ -1,6 +1,7 @@
-"""A worker and the two holders of its small result lose their disks. CONTROL=1 spares one holder."""
+"""A worker and the two holders of its small result lose their disks, before the third mirror has copied it. The result is
+whole or is said to be gone, and the reagent does not run again. CONTROL=1 spares one holder."""
 
-from steps import *
+from sites import *
 
 SIZE = 50_000
 
@@ -11,7 +12,7 @@ def stored(rig, node):
     return sum(len(it.read_bytes().replace(b"\0", b"")) for it in files)
 
 
-def case_a_confirmed_result_lasts_while_one_mirror_does():
+def case_the_loss_is_told_and_nothing_reruns():
     with Rig(relays=3) as rig:
         rig.add_worker("w", rig.add_user())
         second_machine(rig)
@@ -29,7 +30,15 @@ def case_a_confirmed_result_lasts_while_one_mirror_does():
             rig.start_relay(node)
         lose_the_workers_disk(rig)
         done = rig.cli("fetch", "w/FC1", "--out", "out", "--wait", "30s", user="laptop", ok=False)
-        need(rig.intact("FC1", "out"), f"the result is gone: {done.stderr.strip()[-150:]!r}")
+        if not rig.intact("FC1", "out"):
+            need(not os.environ.get("CONTROL"), "the result is gone, although a holder lives")
+            need(
+                done.returncode and "lost" in done.stderr, f"`fetch` exited {done.returncode}: {done.stderr}"
+            )
+        end_pauses(rig, "w")
+        rig.cli("run", "w", "reagent", "tag=FC1", f"bytes={SIZE}", *FC1[2:], user="laptop", ok=False)
+        rig.cli("run", "w", "reagent", "tag=next", "--key", "next", "--wait", "60s", user="laptop")
+        started_once(rig)
 
 
 main(globals())

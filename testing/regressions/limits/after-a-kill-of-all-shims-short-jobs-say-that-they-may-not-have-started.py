@@ -1,11 +1,12 @@
-"""A worker and all its shims are killed amid a sheet of short jobs. CONTROL=1 spares the shims."""
+"""A worker and all its shims are killed amid a sheet of short jobs, whose starts were committed ahead.
+CONTROL=1 spares the shims."""
 
-from steps import *
+from aftermath import *
 
 ROWS = 100
 
 
-def case_only_jobs_that_had_a_slot_are_interrupted():
+def case_every_outcome_is_true():
     # Only jobs that prove short are started ahead.
     outrank_other_scripts()
     with Rig() as rig:
@@ -18,10 +19,7 @@ def case_only_jobs_that_had_a_slot_are_interrupted():
         rig.kill("w") if os.environ.get("CONTROL") else kill_with_shims(rig)
         rig.start_worker("w")
         need(batch.wait() != 14, "the sheet has not ended")
-        need(max(rig.starts().values()) == 1, "a job ran twice")
-        never_ran = ROWS - len(rig.starts())
-        slots = rig.job("worker", "status", "--dir", "w")["slots"]
-        need(never_ran <= slots, f"{never_ran} jobs ended without having run")
+        return outcomes_tell_what_ran(rig, sheet, ROWS)
 
 
 main(globals())

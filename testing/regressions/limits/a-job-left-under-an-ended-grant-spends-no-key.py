@@ -1,9 +1,10 @@
-"""Bob is revoked and allowed again, and leaves a job while the worker is off. CONTROL=1 has him reach the worker first."""
+"""Bob is revoked and allowed again, and leaves a job while the worker is off. It names his ended grant, as a request
+that was withheld would, so it is refused. Its key stays free. CONTROL=1 has him reach the worker first."""
 
-from steps import *
+from sites import *
 
 
-def case_a_user_who_has_a_grant_leaves_a_job():
+def case_the_refusal_is_true_and_a_repeat_runs():
     with Rig() as rig:
         rig.add_worker("w", rig.add_user())
         rig.add_colleague("bob")
@@ -16,7 +17,11 @@ def case_a_user_who_has_a_grant_leaves_a_job():
         rig.cli("submit", "w", "reagent", "tag=FC1", "--key", "FC1", "--leave", user="bob", ok=False)
         start(rig)
         job = rig.job("wait", "w/FC1", "--wait", "60s", user="bob")
-        need(job["state"] == "succeeded", f"the job is {job['state']}: {job['note']}")
+        if not os.environ.get("CONTROL"):
+            need((job["state"], job["started"]) == ("refused", False), f"the job is {job}")
+            need(not rig.starts()["FC1"], "the refused job ran")
+        rig.cli("run", "w", *FC1, user="bob")
+        started_once(rig)
 
 
 main(globals())

@@ -1,11 +1,12 @@
-"""A worker and its only mirror go back to snapshots, and both machines reboot. The control does not reboot."""
+"""A worker and its only mirror go back to snapshots, and both machines reboot. Only the home that sent FC1 still knows
+of it. The control does not reboot."""
 
-from sites import *
+from aftermath import *
 
 TRIGGER = not os.environ.get("CONTROL")
 
 
-def case_a_job_outlasts_snapshots_of_its_worker_and_its_only_mirror():
+def case_the_first_home_keeps_its_job():
     with Machines() as rig:
         volumes = [node_on_a_volume(rig, 0), Volume(rig, "w")]
         rig.add_worker("w", rig.add_user(), under=volumes[1].path)
@@ -22,8 +23,7 @@ def case_a_job_outlasts_snapshots_of_its_worker_and_its_only_mirror():
         if TRIGGER:
             rig.reboot("w"), rig.reboot("relay0")
         rig.start_relay(0), rig.start_worker("w")
-        rig.cli("run", "w", *FC1, user="laptop", ok=False)
-        started_once(rig)
+        the_home_keeps_its_job(rig)
 
 
 main(globals())

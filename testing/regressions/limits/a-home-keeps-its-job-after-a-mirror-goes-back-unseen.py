@@ -1,10 +1,10 @@
-"""The only mirror goes back to a snapshot of its disk and memory, and the worker's machine is then lost.
-CONTROL=1 leaves the mirror as it is."""
+"""The only mirror goes back to a snapshot of its disk and memory, and the worker's machine is then lost. Only the home
+that sent FC1 still knows of it. CONTROL=1 leaves the mirror as it is."""
 
-from sites import *
+from aftermath import *
 
 
-def case_a_recovered_worker_runs_no_key_again():
+def case_the_first_home_keeps_its_job():
     with Rig() as rig:
         volume = node_on_a_volume(rig, 0)
         rig.add_worker("w", rig.add_user())
@@ -16,8 +16,7 @@ def case_a_recovered_worker_runs_no_key_again():
         (ram := rig.dir / "ram").mkdir()
         os.environ["SEALRUN_RUNTIME_DIR"] = str(ram)
         lose_the_workers_disk(rig)
-        rig.cli("run", "w", *FC1, user="laptop", ok=False)
-        started_once(rig)
+        the_home_keeps_its_job(rig)
 
 
 main(globals())

@@ -1,12 +1,12 @@
 """A cancelled reagent's worker is forced out of its fleet while the coordinator is off, and is then switched off.
-CONTROL=1 leaves the coordinator on."""
+Other workers refuse its key, and name the holder, until an administrator frees it. CONTROL=1 leaves the coordinator on."""
 
 from sites import *
 
 CONTROL = os.environ.get("CONTROL")
 
 
-def case_a_key_that_is_said_to_be_free_runs_elsewhere():
+def case_the_key_is_refused_and_can_be_freed():
     with Rig() as rig:
         two_instruments(rig), add_local_user(rig, "carl")
         rig.cli("worker", "pause", "--dir", "seq")
@@ -18,9 +18,14 @@ def case_a_key_that_is_said_to_be_free_runs_elsewhere():
         said = rig.job("wait", job, "--wait", "30s", user="carl")
         rig.kill("seq")
         CONTROL or rig.start_worker("hub")
-        if said.get("started") is False and said.get("key_scope") == "worker":
-            state = rig.job("run", "seq2", *FC1[:-1], "90s", user="bob")["state"]
-            need(state == "succeeded", f"it was said that it never will, but another worker gives {state}")
+        need((said["state"], said["started"]) == ("cancelled", False), f"the job is {said}")
+        if not CONTROL:
+            refusal = rig.job("run", "seq2", *FC1[:-1], "90s", user="bob")
+            need(refusal["state"] == "conflict" and refusal["claimed_by"], f"another worker gives {refusal}")
+            need(not rig.starts()["FC1"], "the refused job ran")
+            rig.cli("fleet", "free", "FC1")
+        rig.cli("run", "seq2", *FC1[:-1], "90s", user="bob")
+        started_once(rig)
 
 
 main(globals())

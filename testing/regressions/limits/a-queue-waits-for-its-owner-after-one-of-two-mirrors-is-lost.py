@@ -1,6 +1,8 @@
-"""A lab has two mirrors. After a power cut one is dead, and the other is intact."""
+"""A lab has two mirrors. After a power cut one is dead, and the other cannot show that it was not restored. The queue is
+kept, and runs once the owner has resumed it. CONTROL=1 does not reboot the survivor."""
 
 from reboots import *
+from sites import end_pauses
 
 TRIGGER = not os.environ.get("CONTROL")
 
@@ -26,8 +28,14 @@ def case_the_queue_outlasts_one_of_two_mirrors():
         mirror("m0"), rig.start_worker("w")
         time.sleep(4)
         mirrors("--declare-dead", own[1]), mirrors("--use", own[0])
-        job = rig.job("wait", "w/queued", "--wait", "30s")
-        need(job["state"] == "succeeded", f"the queued job is {job['state']}, started: {job['started']}")
+        if TRIGGER:
+            pauses = lambda: rig.cli("worker", "status", "--dir", "w", "--json", ok=False).stdout
+            until(lambda: json.loads(pauses() or "{}").get("pauses"), "the pause", 60)
+            job = rig.job("wait", "w/queued", "--wait", "5s")
+            need(job["state"] == "accepted" and not rig.starts()["queued"], f"during the pause it is {job}")
+            end_pauses(rig, "w")
+        rig.cli("wait", "w/queued", "--wait", "60s")
+        need(rig.starts() == {"long": 1, "queued": 1}, f"the starts are {rig.starts()}")
 
 
 main(globals())

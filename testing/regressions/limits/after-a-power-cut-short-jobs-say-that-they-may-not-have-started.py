@@ -1,11 +1,12 @@
-"""A worker's machine loses power amid a sheet of short jobs. CONTROL=1 gives their task its own `slots`."""
+"""A worker's machine loses power amid a sheet of short jobs, whose starts were committed ahead.
+CONTROL=1 gives their task its own `slots`."""
 
-from sites import *
+from aftermath import *
 
 ROWS = 100
 
 
-def case_only_jobs_that_had_a_slot_are_interrupted():
+def case_every_outcome_is_true():
     # Only jobs that prove short are started ahead.
     outrank_other_scripts()
     with Rig() as rig:
@@ -21,9 +22,7 @@ def case_only_jobs_that_had_a_slot_are_interrupted():
         (ram := rig.dir / "ram").mkdir()
         rig.start_worker("w", {"SEALRUN_RUNTIME_DIR": str(ram)})
         need(batch.wait() != 14, "the sheet has not ended")
-        never_ran = ROWS - len(rig.starts())
-        slots = rig.job("worker", "status", "--dir", "w")["slots"]
-        need(never_ran <= slots, f"{never_ran} jobs ended without having run")
+        return outcomes_tell_what_ran(rig, sheet, ROWS)
 
 
 main(globals())

@@ -1,7 +1,7 @@
 """The only node moves to another machine, and later starts on its old disk again, whose machine has stayed on. The
-worker's machine is lost meanwhile. CONTROL=1 leaves the node on its new machine."""
+worker's machine is lost meanwhile, so only the home that sent FC1 still knows of it. CONTROL=1 leaves the node on its new machine."""
 
-from sites import *
+from aftermath import *
 
 
 def start_node(rig, folder, memory):
@@ -18,7 +18,7 @@ def resume(rig):
     rig.cli("worker", "resume", "--dir", "w", pauses()[0]["id"])
 
 
-def case_a_recovered_worker_runs_no_key_again():
+def case_the_first_home_keeps_its_job():
     with Rig() as rig:
         rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "reagent", "tag=warm", "--key", "warm")
@@ -35,8 +35,7 @@ def case_a_recovered_worker_runs_no_key_again():
         (ram := rig.dir / "ram").mkdir()
         os.environ["SEALRUN_RUNTIME_DIR"] = str(ram)
         lose_the_workers_disk(rig)
-        rig.cli("run", "w", *FC1, user="laptop", ok=False)
-        started_once(rig)
+        the_home_keeps_its_job(rig)
 
 
 main(globals())

@@ -1,0 +1,33 @@
+"""What still holds after a fault that the product cannot fully survive."""
+
+from sites import *
+
+
+def the_home_keeps_its_job(rig):
+    """The worker and its mirror have forgotten Alice's FC1, but not the earlier key `warm`."""
+    end_pauses(rig, "w")
+    rig.cli("resume", "--wait", "20s", ok=False)
+    repeat = rig.job("run", "w", *FC1)
+    need(repeat["state"] == "succeeded", f"the home that sent it now gets {repeat}")
+    rig.cli("run", "w", "reagent", "tag=warm", "--key", "warm", "--wait", "30s", user="laptop")
+    # The task has one slot, so a second run would have come before this one.
+    rig.cli("run", "w", "reagent", "tag=next", "--key", "next", "--wait", "60s")
+    need(rig.starts() == {"warm": 1, "FC1": 1, "next": 1}, f"the starts are {rig.starts()}")
+
+
+def outcomes_tell_what_ran(rig, sheet, rows):
+    """Row N of the sheet has the key KN, and counts its start as N."""
+    starts = rig.starts()
+    need(max(starts.values()) == 1, "a job ran twice")
+    killed_at_once = 0
+    for row in range(rows):
+        job = rig.job("status", f"w/K{row}")
+        true = [("interrupted", None), ("interrupted", True)] + [("succeeded", True)] * starts[str(row)]
+        need((job["state"], job["started"]) in true, f"after {starts[str(row)]} starts, a job is {job}")
+        killed_at_once += bool(job["started"]) and not starts[str(row)]
+    # Each slot's last process can have died before it counted itself.
+    slots = rig.job("worker", "status", "--dir", "w")["slots"]
+    need(killed_at_once <= slots, f"{killed_at_once} jobs that never ran are said to have started")
+    rig.cli("batch", sheet, "--wait", "60s", ok=False)
+    need(rig.starts() == starts, "repeating the sheet ran a job")
+    return f"{rows - len(starts)} never ran"
