@@ -15,12 +15,12 @@ should hold, and so fails. It may show only one of its row's cases.
 | `rsync --delete` takes requests out of a home, and keyless work runs again. | [Fixed](bugs/rsync-with-delete-runs-a-keyless-row-again.md) where the disk has extended attributes. Elsewhere it is **open**, with no script. |
 | An outdated list of tasks lets a home send a reagent to a second worker. | [Fixed](bugs/a-left-reagent-runs-on-two-workers-by-an-old-card.md). |
 | A single keyed job that is open on one worker goes to a second. | [Fixed](bugs/an-open-keyed-job-goes-to-a-second-worker.md). |
-| Two homes send one key to workers that share no fleet. | **No fix known.** Nobody sees both requests. [Script](../testing/regressions/limits/a-key-runs-on-two-workers-that-share-no-fleet.py). |
+| Two homes send one key to workers that share no fleet. | **No fix known.** Nobody sees both requests. [Script](../testing/regressions/limits/workers-that-share-no-fleet-each-run-a-key-once.py). |
 | Two machines send the same keyless work between synchronisations. | Allowed by the brief. They are two requests. |
 | A person asks for a second run, as by `--again`, `forget-keys`, `fleet free`, `--without` or a wrong `vouch`. Or a task repeats its own effect. | Allowed by the brief. No accepted job starts twice. |
-| A worker and all its mirrors go back to snapshots, and reboot. | **No fix known.** Every witness has gone back. [Script](../testing/regressions/limits/worker-and-its-only-mirror-restored-and-rebooted-run-a-job-twice.py). |
-| A worker's disk is lost or restored while a mirror lies, or has gone back with its memory. | **No fix known.** No honest witness is left. [Script](../testing/regressions/limits/a-mirror-that-went-back-unseen-lets-a-key-run-twice.py). |
-| A mirror's old disk returns to a machine that has not rebooted, or its clone runs only while it is off. | **Open.** [Script](../testing/regressions/limits/a-mirrors-old-disk-returns-to-its-running-machine.py). |
+| A worker and all its mirrors go back to snapshots, and reboot. | **No fix known.** Every witness has gone back. [Script](../testing/regressions/limits/a-home-keeps-its-job-after-a-worker-and-its-only-mirror-are-restored.py). |
+| A worker's disk is lost or restored while a mirror lies, or has gone back with its memory. | **No fix known.** No honest witness is left. [Script](../testing/regressions/limits/a-home-keeps-its-job-after-a-mirror-goes-back-unseen.py). |
+| A mirror's old disk returns to a machine that has not rebooted, or its clone runs only while it is off. | **Open.** [Script](../testing/regressions/limits/a-home-keeps-its-job-after-a-mirrors-old-disk-returns.py). |
 | Two copies of a worker both run a job without `require_key`, after mirrors were lost or restored. | [Fixed](bugs/two-copies-run-a-job-that-is-no-reagent-twice.md) for jobs with a key. For others it is **open.** [Script](../testing/regressions/limits/two-copies-run-a-job-that-is-no-reagent-twice.py). |
 | Two mirrors are lost in a handover, and the worker is later restored while its new set is silent. | **Open.** No script. [The model](handover-model.md) has a trace. |
 | A whole-disk clone starts a job on the instrument that its cut-off original still drives. | **No fix known.** It cannot tell that from a reboot. [Script](../testing/regressions/limits/a-cloned-machine-drives-its-cut-off-originals-instrument.py). |
@@ -40,11 +40,11 @@ should hold, and so fails. It may show only one of its row's cases.
 | `worker retire` and `stop --wait` count a copy that has rotted. | [Fixed](bugs/one-flipped-bit-passes-retire-and-the-all-clear.md). |
 | The all-clear counts such a copy until something reads it. A drain no longer does. | **Open.** [Script](../testing/regressions/limits/the-all-clear-counts-a-copy-that-has-rotted.py). |
 | A dishonest mirror gives another false pieces, which count as a copy. | **Open.** No script. |
-| Until it has a third copy, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open**, but [narrowed](bugs/a-small-result-is-lost-while-a-third-mirror-lives.md). [Script](../testing/regressions/limits/a-small-result-is-lost-while-a-third-mirror-lives.py). |
+| Until it has a third copy, a result is lost with its worker's disk and both holders', although the third mirror lives. | **Open**, but [narrowed](bugs/a-small-result-is-lost-while-a-third-mirror-lives.md). [Script](../testing/regressions/limits/a-result-that-goes-with-three-disks-keeps-its-key-spent.py). |
 | Two restored former members confirm a slow worker's commit, which is then lost with its disk. | **Open.** No script. |
 | A mirror takes damage after a power cut for a torn write, and goes back by one sync. | **Open.** No script. |
 | A backup from before a move to a lab's own mirrors cannot find them once the relay has lost every disk. | **Open.** No script. |
-| A left job never runs after two of three disks are lost. | **No fix known.** A copy of its worker may have run it, and no witness is left. [Script](../testing/regressions/limits/left-job-is-lost-with-two-disks.py). |
+| A left job never runs after two of three disks are lost. | **No fix known.** A copy of its worker may have run it, and no witness is left. [Script](../testing/regressions/limits/a-left-job-that-two-lost-mirrors-may-have-served-never-starts.py). |
 | `resume` does not send a left request that its only mirror has lost. | [Fixed](bugs/resume-does-not-send-a-left-request-that-was-lost.md). |
 | `rotate-key` voids a left cancel that only silent mirrors have. | [Fixed](bugs/rotate-key-during-a-labs-outage-voids-a-left-cancel.md). |
 | `stop --kill` loses the logs that a full disk could not take. | Fixed. [Script](../testing/regressions/limits/a-kill-on-a-full-disk-loses-a-jobs-logs.py). |
@@ -62,31 +62,31 @@ should hold, and so fails. It may show only one of its row's cases.
 | A host hides time, and a worker's clock goes back. Requests are then accepted that much too late. | **Open.** No script. |
 | A worker forgives only its clock's last jump, so left jobs are refused as expired. | [Fixed](bugs/slow-clock-that-is-put-right-voids-left-jobs-and-cancels.md). |
 | So they are after a jump that is put right only after a restart. | **Open.** No script. It was not tried after the fixes to clocks. |
-| A job succeeds after its files were written, deleted or restored under it, as by plain `cp` or within 100 ms. | **No fix known.** Linux does not tell an unprivileged shim who wrote. [Script](../testing/regressions/limits/a-restore-with-plain-cp-succeeds.py). |
+| A job succeeds after its files were written, deleted or restored under it, as by plain `cp` or within 100 ms. | **No fix known.** Linux does not tell an unprivileged shim who wrote. [Script](../testing/regressions/limits/a-file-put-back-by-plain-cp-is-delivered-as-the-task-left-it.py). |
 | A restore goes unseen in a job with too many files, or with no inotify instance. | [Fixed](bugs/a-restore-goes-unseen-beyond-the-watch.md) if a file gets shorter. Otherwise it is **open**, with no script. |
 | A job succeeds with lines missing after its run folder was renamed and renamed back. | [Fixed](bugs/a-run-folder-that-is-renamed-back-succeeds-with-lines-missing.md). |
 | A job succeeds after SIGTERM to a compressor behind a shell's pipe, or after a daemon was stopped with one of `outputs` open. | [Fixed](bugs/a-terminated-compressor-succeeds-with-an-empty-file.md). |
 | An outsider's SIGTERM to another writer passes for the task's own. The outcome names that writer. | **Open.** [A seccomp listener](bugs/a-helper-that-inherits-a-pipe-fails-a-sound-job.md) could tell, and was not built. No script. |
 | A writer with a listed daemon's name is stopped, and `outputs` does not name its file. | Fixed. [Script](../testing/regressions/limits/a-writer-with-a-daemons-name-is-cut-short.py). |
-| A background helper crashes, its shell reaps it, and the job succeeds. | **No fix known.** Only the shell learns how it ended. [Script](../testing/regressions/limits/failed-helper-that-the-shell-reaps-succeeds.py). |
-| A shutdown reaches a task before its shim, and the cut run succeeds. | **No fix known.** The unit lets jobs finish while systemd stops, so asking it tells nothing. [Script](../testing/regressions/limits/shutdown-that-reaches-the-task-first-succeeds.py). |
+| A background helper crashes, its shell reaps it, and the job succeeds. | **No fix known.** Only the shell learns how it ended. [Script](../testing/regressions/limits/a-helper-that-the-shell-reaps-is-judged-by-its-script.py). |
+| A shutdown reaches a task before its shim, and the cut run succeeds. | **No fix known.** The unit lets jobs finish while systemd stops, so asking it tells nothing. [Script](../testing/regressions/limits/a-task-that-a-shutdown-reaches-first-is-judged-by-its-exit-code.py). |
 | A task hides a failure behind exit code 0. A result lacks special files, outside links and scratch. | Allowed by the brief. The first is outside the broker, and the outcome tells of the second. |
-| A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **Open.** That listener could tell who signalled, but not whether a helper has finished. [Script](../testing/regressions/limits/term-then-kill-of-a-helpers-group-fails-the-job.py). |
-| A sound task that returns to a checkpoint, or remakes its folder, is `interrupted`. | **No fix known.** Its own writes look like a restore. [Script](../testing/regressions/limits/a-task-that-returns-to-a-checkpoint-is-interrupted.py). |
+| A sound task that kills a helper, or leaves one idle, fails unless it lists `daemons`. | **Open.** That listener could tell who signalled, but not whether a helper has finished. [Script](../testing/regressions/limits/a-job-that-kills-its-helper-keeps-its-output.py). |
+| A sound task that returns to a checkpoint, or remakes its folder, is `interrupted`. | **No fix known.** Its own writes look like a restore. [Script](../testing/regressions/limits/a-task-that-returns-to-a-checkpoint-keeps-its-output.py). |
 | A restore of a worker's folder interrupts jobs whose run folder lies inside it. | Allowed by the brief. The outcome is true. |
 | After the loss of a worker's disk and most mirrors, a job can get a second outcome. | **Open.** No script. |
-| After that loss, an accepted job ends `unknown`. | **Open.** [Script](../testing/regressions/limits/an-accepted-job-gets-no-outcome-after-three-disks.py). |
-| A power cut interrupts up to 1,024 short jobs that never ran. | **No fix known.** No witness outlasts it. Starting fewer ahead would narrow this, and cost throughput. [Script](../testing/regressions/limits/a-power-cut-interrupts-short-jobs-that-never-ran.py). |
-| So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** A fix [ran a reagent twice](bugs/a-task-can-clear-the-table-of-claims-and-a-reagent-runs-twice.md), and was undone. [Script](../testing/regressions/limits/a-kill-of-a-worker-and-its-shims-interrupts-jobs-that-never-ran.py). |
+| After that loss, an accepted job ends `unknown`. | **Open.** [Script](../testing/regressions/limits/a-job-that-three-lost-disks-may-have-run-is-unknown-and-never-starts.py). |
+| A power cut interrupts up to 1,024 short jobs that never ran. | **No fix known.** No witness outlasts it. Starting fewer ahead would narrow this, and cost throughput. [Script](../testing/regressions/limits/after-a-power-cut-short-jobs-say-that-they-may-not-have-started.py). |
+| So does a kill of a worker and all its shims, although the machine's memory could tell. | **Open.** A fix [ran a reagent twice](bugs/a-task-can-clear-the-table-of-claims-and-a-reagent-runs-twice.md), and was undone. [Script](../testing/regressions/limits/after-a-kill-of-all-shims-short-jobs-say-that-they-may-not-have-started.py). |
 | After a crash, only the lab knows whether an `interrupted` job used its reagent. | Allowed by the brief. A start and its record cannot be one step. |
 | A finished reagent is `interrupted` by a crash while its output is hashed. | Fixed. [Script](../testing/regressions/runner/a-crash-while-output-is-hashed-interrupts-a-finished-run.py). |
 | So is any other task. | **Open.** No script. |
 | A worker's queue ends `interrupted` after a reclaim. | **Open.** A fix was [undone](bugs/a-reclaim-ends-a-returning-workers-queue-as-interrupted.md). [Script](../testing/regressions/hosting/a-reclaim-ends-a-returning-workers-queue-as-interrupted.py). |
-| So it does if the mirrors' disks were lost. | **No fix known.** Its folder could be a backup, or a copy could have run the queue. [Script](../testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py). |
-| One of two mirrors is lost and the other reboots. The queue waits for the owner. | **No fix known.** No witness is left. [Script](../testing/regressions/limits/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py). |
+| So it does if the mirrors' disks were lost. | **No fix known.** Its folder could be a backup, or a copy could have run the queue. [Script](../testing/regressions/limits/a-queue-whose-only-mirror-is-lost-says-that-it-may-have-started.py). |
+| One of two mirrors is lost and the other reboots. The queue waits for the owner. | **No fix known.** No witness is left. [Script](../testing/regressions/core/one-of-two-mirrors-lost-still-voids-the-queue-after-a-reboot.py). |
 | `--leave` confirms a request that was refused unheard. | [Fixed](bugs/leave-confirms-a-request-that-was-refused-unheard.md). |
 | Undoing a row's correction after `--again` gives the first run's jobs. | Not reproduced. A tester tried it on ddc48bfc. The steps were not recorded. |
-| A user with a new grant submits while the worker is off, and is refused as revoked. | **Open.** [Script](../testing/regressions/limits/a-job-left-under-a-new-grant-is-refused.py). |
+| A user with a new grant submits while the worker is off, and is refused as revoked. | **Open.** [Script](../testing/regressions/limits/a-job-left-under-an-ended-grant-spends-no-key.py). |
 | The documents disagree on a repeated sheet's time, logins on loopback, and how many users mirrors serve. | [Settled](contradictions.md) for the last. The first two were not checked. |
 
 ## Access
@@ -94,10 +94,10 @@ should hold, and so fails. It may show only one of its row's cases.
 | What happens | End |
 |---|---|
 | A recovery of the coordinator undoes a `rotate-key`, with an honest relay. | [Fixed](bugs/a-recovery-undoes-rotate-key-with-an-honest-relay.md). |
-| It does so if the relay hides the change. | **Open.** [Script](../testing/regressions/fleet/recovery-misses-a-hidden-change-of-key.py). |
+| It does so if the relay hides the change. | **Open.** [Script](../testing/regressions/limits/a-key-that-a-recovery-brought-back-can-be-revoked.py). |
 | A removed administrator makes mirrors refuse the others' changes. | **Open.** [Script](../testing/regressions/fleet/removed-administrator-blocks-bulletins.py). |
 | She goes on reading the roster, and with a dishonest relay can recover the coordinator. | **Open.** No script. |
-| A dishonest relay hides a revocation for 72 hours, or a left one for good. | **No fix known.** It is the only path for news. [Script](../testing/regressions/limits/relay-that-hides-a-roster-lets-a-revoked-person-run.py). |
+| A dishonest relay hides a revocation for 72 hours, or a left one for good. | **No fix known.** It is the only path for news. [Script](../testing/regressions/limits/a-revocation-that-the-relay-hides-was-never-confirmed.py). |
 | A replaced coordinator goes on confirming its old roster, or a host has an expired edit taken. | **Open.** No script. |
 | A fleet's worker can block or free keys, its coordinator can give one out twice, and an administrator can read any result. | Allowed by the brief. It distrusts only the relay. |
 | Past members can test guesses of the keys of 0.3.0 and 0.4.0. | **Open.** No script. |
@@ -145,7 +145,7 @@ should hold, and so fails. It may show only one of its row's cases.
 | A result waits for room that queued inputs hold, on a full disk or under `--storage`. A reagent starts although a new mirror's quota is too small. | **Open.** No script. |
 | Repeating a keyed sheet from a new home takes the client more than linear time. | **Open.** No script. |
 | A node that is cut off from all others passes `/readyz`. | **No fix known.** It may be the last one alive. [Script](../testing/regressions/limits/node-cut-off-from-all-stays-ready.py). |
-| `--wait` does not end a command whose output nobody reads. | **No fix known.** A slow reader looks like a dead one. [Script](../testing/regressions/limits/stalled-reader-outlasts-wait.py). |
+| `--wait` does not end a command whose output nobody reads. | **No fix known.** A slow reader looks like a dead one. [Script](../testing/regressions/field/stalled-reader-outlasts-wait.py). |
 | On thin lines, newcomers wait and results cross several times. | **Open.** No script. |
 | Throughput, newcomers' receipts, repairs and a large coordinator's restart miss [their goals](../docs/performance.md). | **Open.** No script. |
 | A result has at most 20 GiB and about 300,000 files, and no job moves to another worker. | Allowed by the brief. Its results have up to 2 GB. The larger target is missed. |

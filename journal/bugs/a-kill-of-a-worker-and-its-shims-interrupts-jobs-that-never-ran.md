@@ -11,4 +11,4 @@ A check word would catch only a write that covers it, and an IPC namespace would
 must prove of each job that it was *not* claimed. With Landlock alone, hiding a file in `/dev/shm` would keep tasks from making their own there.
 A note on disk would run jobs twice after a restore.
 
-**Test.** `testing/regressions/limits/a-kill-of-a-worker-and-its-shims-interrupts-jobs-that-never-ran.py`.
+**Test.** `testing/regressions/limits/after-a-kill-of-all-shims-short-jobs-say-that-they-may-not-have-started.py`.

@@ -1,6 +1,6 @@
 # A mirror's old disk returns to its running machine
 
-**Open.** Found by the developers. `testing/regressions/limits/a-mirrors-old-disk-returns-to-its-running-machine.py` shows it.
+**Open.** Found by the developers. `testing/regressions/limits/a-home-keeps-its-job-after-a-mirrors-old-disk-returns.py` shows it.
 
 **How it shows.** The only node is copied to another machine, and a reagent runs. The node is later started on its first machine again,
 which has not rebooted. A worker that is recovered from it runs that key again.

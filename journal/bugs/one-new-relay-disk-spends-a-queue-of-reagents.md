@@ -8,4 +8,4 @@ No witness is left, so the folder could be a backup whose queue has run, or
 Holding that queue was rejected: the owner must resume to get any work done, and
 would so run those reagents twice.
 
-**Test.** `testing/regressions/known/one-new-relay-disk-spends-a-queue-of-reagents.py`.
+**Test.** `testing/regressions/limits/a-queue-whose-only-mirror-is-lost-says-that-it-may-have-started.py`.

@@ -5,7 +5,7 @@ from sites import *
 
 def the_home_keeps_its_job(rig):
     """The worker and its mirror have forgotten Alice's FC1, but not the earlier key `warm`."""
-    end_pauses(rig, "w")
+    end_pauses(rig, rig.folders["w"])
     rig.cli("resume", "--wait", "20s", ok=False)
     repeat = rig.job("run", "w", *FC1)
     need(repeat["state"] == "succeeded", f"the home that sent it now gets {repeat}")

@@ -4,7 +4,12 @@ from sites import *
 
 
 def case_the_mirrors_tell_of_it():
-    recover_after_changes_of_key(is_hidden=False)
+    with Rig() as rig:
+        recover_after_changes_of_key(rig, is_hidden=False)
+        for copy in ("first", "second"):
+            rig.cli("run", "seq", *FC1, user=copy, ok=False)
+            need(not rig.starts()["FC1"], f"Ada's {copy} key still works")
+        rig.cli("run", "seq", *FC1, user="ada")
 
 
 def case_the_administrator_has_not_even_heard_that_ada_joined():

@@ -22,7 +22,7 @@ def case_the_first_home_keeps_its_job():
             volume.roll_back()
         if TRIGGER:
             rig.reboot("w"), rig.reboot("relay0")
-        rig.start_relay(0), rig.start_worker("w")
+        rig.start_relay(0), start(rig)
         the_home_keeps_its_job(rig)
 
 
