@@ -315,7 +315,7 @@ def freed_by_an_administrator(rig: Rig) -> None:
 def keys_of_a_changed_task(rig: Rig) -> None:
     """Tasks gain `require_key` under jobs that are queued or wait for a source. A rival has their keys."""
     lab, gate = Lab(rig, 2), rig.gate()
-    bob, config = lab.home("bob"), rig.workers["w1"].folder / "worker.toml"
+    bob = lab.home("bob")
     for key in ("queued", "awaiting"):
         lab.spend(key)
     bob.run("earlier", on="w1")
@@ -323,10 +323,13 @@ def keys_of_a_changed_task(rig: Rig) -> None:
     bob.submit("awaiting", "input=sealrun://w0/source/data", on="w1", task="with-input")
     rig.must("pause", on="w1")
     bob.submit("queued", on="w1")
-    config.write_text(
-        re.sub(r"\[tasks.(effect|with-input)]\n", r"\g<0>require_key = true\n", config.read_text())
-    )
-    rig.must("reload", on="w1")
+    # The jobs would wait while any worker differed.
+    for worker in (rig.workers["w1"], rig.workers["w0"], lab.fleet.hub):
+        config = worker.folder / "worker.toml"
+        config.write_text(
+            re.sub(r"\[tasks.(effect|with-input)]\n", r"\g<0>require_key = true\n", config.read_text())
+        )
+        sealrun("worker", "reload", f"--dir={worker.folder}")
     rig.must("resume", on="w1")
     gate.open()
     for key in ("queued", "awaiting"):
