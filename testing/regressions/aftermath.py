@@ -31,3 +31,24 @@ def outcomes_tell_what_ran(rig, sheet, rows):
     rig.cli("batch", sheet, "--wait", "60s", ok=False)
     need(rig.starts() == starts, "repeating the sheet ran a job")
     return f"{rows - len(starts)} never ran"
+
+
+def repeat_at_a_cut_off_original(rig, *job):
+    """A copy runs the job on nodes 0 and 1. Node 1 then stays down, and node 0 reboots on a snapshot that has all that the
+    original gave it. CONTROL=1 does not restore it."""
+    volume = node_on_a_volume(rig, 0)
+    line = worker_behind_a_line(rig)
+    second_machine(rig)
+    time.sleep(4)
+    line.is_cut = True
+    rig.kill("relay2")
+    rig.kill("relay0"), volume.snapshot(), rig.start_relay(0)
+    start_a_copy(rig, without=2)
+    rig.cli("run", "w", *job)
+    for name in ("copy", "relay0", "relay1"):
+        rig.kill(name)
+    os.environ.get("CONTROL") or volume.roll_back()
+    rig.reboot("relay0")
+    rig.start_relay(0), rig.start_relay(2)
+    line.is_cut = False
+    return rig.job("run", "w", *job, user="laptop")
