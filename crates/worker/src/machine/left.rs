@@ -372,7 +372,7 @@ impl<D: Disk> Worker<D> {
         let Some(Request { action, key, user, deadline_ms, .. }) = understood(signed)? else {
             return Ok(false);
         };
-        let is_expired = action == Action::CancelKey && self.has_surely_passed(deadline_ms);
+        let is_expired = action == Action::CancelKey && self.state.has_passed(deadline_ms);
         // Every copy joins the first, since no request is tried while one is still unrecorded.
         let is_beaten = self.left.beaten.remove(&it.job)
             || self.left.deferred.iter().any(|first| first.job == it.job);
@@ -482,7 +482,7 @@ impl<D: Disk> Worker<D> {
         self.hold_for_former_key(caller.user, *job, wish)?;
         match wish {
             Wish::Announce(_, deadline_ms) if self.state.has_passed(*deadline_ms) => {
-                return Ok(!self.may_be_early_for(*deadline_ms, true));
+                return Ok(true);
             }
             Wish::Announce(..) => {}
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}

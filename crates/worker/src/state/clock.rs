@@ -123,7 +123,7 @@ impl Clock {
         time_ms.saturating_add(self.skipped_after(time_ms))
     }
 
-    pub fn skipped_after(&self, time_ms: u64) -> u64 {
+    fn skipped_after(&self, time_ms: u64) -> u64 {
         self.skips.range(time_ms.saturating_add(1)..).map(|(_, len_ms)| len_ms).sum()
     }
 

@@ -390,13 +390,9 @@ impl State {
         live.or_else(ended).or_else(|| Some(unordered()?.address))
     }
 
-    /// Worker time for a request. One that was dated before a [`Skip`] does not count that span.
-    pub fn time_for(&self, deadline_ms: u64) -> u64 {
-        self.clock.time_ms().saturating_sub(self.clock.skipped_after(deadline_ms))
-    }
-
+    /// By worker time, so for certain. That it has not passed proves nothing: see `machine/time.rs`.
     pub fn has_passed(&self, deadline_ms: u64) -> bool {
-        deadline_ms <= self.time_for(deadline_ms)
+        deadline_ms <= self.clock.time_ms()
     }
 
     fn begin(&mut self, head: Head, phase: Phase, key_scope: Option<KeyScope>, seq: u64) {

@@ -21,7 +21,7 @@ impl<D: Disk> Worker<D> {
                 all.push(((time_ms, accepted.first_in.unwrap_or(seq)), (job, seq)));
             }
         }
-        // A receipt is dated as its request was, which may be from before a skip.
+        // Release 0.5.0 dated a receipt as its request was, which may be from before a skip.
         all.sort_by_cached_key(|&((time_ms, seq), _)| (self.state.clock.past_skips(time_ms), seq));
         Ok(all.into_iter().map(|(_, job)| job).collect())
     }

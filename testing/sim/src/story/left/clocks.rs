@@ -270,6 +270,44 @@ fn mirrors_that_hide_a_workers_absence_start_no_expired_request() -> Told {
     story.runs_a_job_at_once()
 }
 
+#[test]
+fn a_worker_with_a_flat_battery_needs_nobodys_word() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.switch_off(WORKER);
+    story.leave_lasting(3600 * SECOND)?;
+    story.world.leap(2 * 3600 * SECOND);
+    story.boot_at(-YEAR_MS)?;
+    assert_eq!(story.world.status(0).map(|it| (it.keys, it.disputed_ms)), Some((0, 0)));
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(10 * SECOND)?;
+    story.runs_a_job_at_once()
+}
+
+#[test]
+fn a_cancel_that_expired_in_the_disputed_time_spares_a_later_job() -> Told {
+    let mut story = on_three_nodes()?;
+    story.world.command(0, Command::Pause { task: None });
+    story.world.query(1, ClientMessage::Tasks);
+    story.world.run_for(SECOND)?;
+    story.world.switch_off(WORKER);
+    let (lifetime_ms, key) = (Some(HOUR_MS as u64), Some(String::from("FC1")));
+    let cancel = Draft::new(story.draft("quick").worker, Action::CancelKey);
+    story.world.lose_link(Who::Client(0), Role::Control);
+    let cancel = story.world.submit(0, vec![Draft { lifetime_ms, key: key.clone(), ..cancel }])[0];
+    story.world.switch_off(Who::Client(0));
+    story.world.leap(2 * 3600 * SECOND);
+    mirrors(3).into_iter().for_each(|who| story.world[who].skew_ms = -2 * HOUR_MS);
+    story.boot_at(0)?;
+    let draft = Draft { lifetime_ms: Some(24 * HOUR_MS as u64), key, ..story.draft("quick") };
+    story.world.submit(1, vec![draft]);
+    story.world.run_for(30 * SECOND)?;
+    story.world.switch_on(Who::Client(0));
+    story.world.run_for(30 * SECOND)?;
+    assert!(story.entry_at(0, cancel).is_some_and(|it| it.verdict().is_some()));
+    assert_eq!(story.world.status(0).map(|it| it.queued), Some(1));
+    Ok(())
+}
+
 /// To the worker, a suspend is a step of every wall clock.
 #[test]
 fn a_suspend_with_one_node_down_delays_and_refuses_no_new_job() -> Told {
