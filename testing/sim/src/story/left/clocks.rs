@@ -143,6 +143,12 @@ impl Story {
         Ok(())
     }
 
+    fn card_ms(&self) -> u64 {
+        let pinned =
+            self.world.clients[0].book().and_then(|it| it.worker(self.world.worker.address()));
+        pinned.and_then(|it| it.card.as_ref()).expect("it has met the worker").time_ms
+    }
+
     /// Its request is dated by a new card.
     fn runs_a_job_at_once(&mut self) -> Told {
         self.world.query(0, ClientMessage::Card(1));
@@ -311,13 +317,26 @@ fn a_cancel_that_expired_in_the_disputed_time_spares_a_later_job() -> Told {
 /// To the worker, a suspend is a step of every wall clock.
 #[test]
 fn a_suspend_with_one_node_down_delays_and_refuses_no_new_job() -> Told {
-    let mut story = on_three_nodes()?;
-    story.world.switch_off(Who::Node(2));
-    for night in 1..=3 {
-        for who in story.world.everyone() {
-            story.world[who].skew_ms = night * 14 * HOUR_MS;
+    for nodes_ms in [0, -2 * HOUR_MS] {
+        let mut story = on_three_nodes()?;
+        mirrors(3).into_iter().for_each(|who| story.world[who].skew_ms = nodes_ms);
+        story.world.switch_off(Who::Node(2));
+        for _ in 0..3 {
+            story.world.run_for(90 * SECOND)?;
+            let last_ms = story.card_ms();
+            story
+                .world
+                .everyone()
+                .into_iter()
+                .for_each(|who| story.world[who].skew_ms += 14 * HOUR_MS);
+            story.world.query(0, ClientMessage::Tasks);
+            for _ in 0..2000 {
+                story.world.run_for(SECOND / 1000)?;
+                assert!(!(last_ms + 1..last_ms + 14 * HOUR_MS as u64).contains(&story.card_ms()));
+            }
+            assert!(story.card_ms() > last_ms);
+            story.runs_a_job_at_once()?;
         }
-        story.runs_a_job_at_once()?;
     }
     Ok(())
 }
