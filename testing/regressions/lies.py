@@ -48,7 +48,7 @@ def restart_later(rig, worker, hours):
         rig.kill(worker)
     clock, _ = wall_clock(rig, f"+{hours}h")
     rig.start_worker(worker, clock)
-    confirm = ["worker", "confirm-time", "--dir", rig.folders[worker]]  # The node's clock is left behind.
+    confirm = ["worker", "confirm-time", "--dir", rig.dir / worker]  # The node's clock is left behind.
     until(lambda: rig.cli(*confirm, ok=False).returncode == 0, "the worker")
     rig.env = lambda user: Rig.env(rig, user) | clock
 
