@@ -30,7 +30,7 @@ A model that listed the promises of ddc48bfc found 24 pairs of sentences that co
 
 ## The product falls short
 
-These are [known bugs](known-bugs.md).
+These are [known issues](../docs/known-issues.md).
 
 | Promise | What breaks it |
 |---|---|

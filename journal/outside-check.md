@@ -176,7 +176,7 @@ For 322, 575 and 460 bad requests, the control's first sending went unanswered, 
 On separate machines:
 
 - One task had exited when its worker's disk was lost, and its large result had not reached the mirrors. The job ran once, and
-  was signed as `interrupted` with no output. That is a [known exception](../docs/spec/guarantees.md#a-job-can-be-interrupted-or-lose-output).
+  was signed as `interrupted` with no output. That is a [known exception](../docs/spec/guarantees.md#exceptions).
 - The slowest 10 s under load had 100 and 935 starts a second. 4 and 9 `add` commands failed. Work that was not sent under
   load was first sent in the settling step.
 - On the two client machines with true clocks, 33 and 32 fetches of 18 to 36 MiB were open when a fault struck, counting

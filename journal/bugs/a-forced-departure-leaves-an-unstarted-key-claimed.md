@@ -8,4 +8,4 @@
 - **Rejected.** Withholding the outcome would hang its user if the coordinator is gone, which is what `--force` is for.
 - **Tests.** `fleet/a-forced-departure-leaves-an-unstarted-key-claimed.py`, and `a_worker_that_is_forced_out_frees_its_keys_later`.
 - **Left.** The key is free only once both have been on together. If the coordinator has moved by then, it takes `fleet free`.
-  `limits/a-key-that-a-departed-worker-holds-runs-once-it-is-freed.py` shows that, as an expected failure.
+  `limits/a-key-that-a-departed-worker-holds-runs-once-it-is-freed.py` checks that.

@@ -1,7 +1,7 @@
 # A helper that only inherits a pipe fails a sound job
 
-**Open.** Found by a model that reviewed [the fix for terminated compressors](a-terminated-compressor-succeeds-with-an-empty-file.md), which caused it.
-`testing/regressions/limits/a-job-that-stops-a-piped-helper-keeps-its-output.py` shows it.
+**[A limit](../the-limits.md).** Found by a model that reviewed [the fix for terminated compressors](a-terminated-compressor-succeeds-with-an-empty-file.md), which caused it.
+`testing/regressions/limits/a-job-that-stops-a-piped-helper-keeps-its-output.py` checks what does hold.
 
 A task stops a monitor that writes a file of the result, has a pipe as its input, and takes a moment to end. The job fails, with its output.
 A `wait` after the `kill` avoids it.

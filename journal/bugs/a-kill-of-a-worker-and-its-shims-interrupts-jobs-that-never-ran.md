@@ -1,6 +1,6 @@
 # A kill of a worker and all its shims interrupts jobs that never ran
 
-**Open.** Found by a model that traced the flood's interrupted jobs.
+**[A limit](../the-limits.md).** Found by a model that traced the flood's interrupted jobs.
 
 **How it showed.** Short jobs whose starts were committed ahead end `interrupted`, although no shim had claimed them.
 

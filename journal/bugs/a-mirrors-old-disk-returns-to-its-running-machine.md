@@ -1,6 +1,6 @@
 # A mirror's old disk returns to its running machine
 
-**Open.** Found by the developers. `testing/regressions/limits/a-home-keeps-its-job-after-a-mirrors-old-disk-returns.py` shows it.
+**[A limit](../the-limits.md).** Found by the developers. `testing/regressions/limits/a-home-keeps-its-job-after-a-mirrors-old-disk-returns.py` checks what does hold.
 
 **How it shows.** The only node is copied to another machine, and a reagent runs. The node is later started on its first machine again,
 which has not rebooted. A worker that is recovered from it runs that key again.

@@ -24,5 +24,5 @@ never told of it. The old key ran reagents, and could take the name for good wit
 `fleet/recovery-misses-a-change-of-key.py`. It also showed that a person whose joining a recovery had missed could never change keys again, since the bar on
 their invitation outlasted its use.
 
-**Open** if the relay hides that too, as `limits/a-key-that-a-recovery-brought-back-can-be-revoked.py` shows. The old key then counts until that person or a worker
+It is [a limit](../the-limits.md) if the relay hides that too, and `limits/a-key-that-a-recovery-brought-back-can-be-revoked.py` checks the remedy. The old key then counts until that person or a worker
 hands over the entry. Only the person is sure to know, and a census cannot wait for every person.

@@ -1,7 +1,7 @@
 # A small result is lost while a third mirror lives
 
-**Open.** It is now so only in a result's first 10 s or so, and in a mirror's first 10 minutes with that journal. Found by the developers.
-`testing/regressions/limits/a-result-that-goes-with-three-disks-keeps-its-key-spent.py` shows it.
+**[A limit](../the-limits.md).** It is now so only in a result's first 10 s or so, and in a mirror's first 10 minutes with that journal. Found by the developers.
+`testing/regressions/limits/a-result-that-goes-with-three-disks-keeps-its-key-spent.py` checks what does hold.
 
 **How it shows.** The worker and both holders lose their disks. The witness rebuilds the worker, without the result.
 

@@ -1,6 +1,6 @@
 # One new relay disk spends a queue of reagents
 
-**Open.** A model that tested the known bugs found it. On a relay of one or two nodes, a worker's only mirror gets a new disk while the worker
+**[A limit](../the-limits.md).** A model that tested the known bugs found it. On a relay of one or two nodes, a worker's only mirror gets a new disk while the worker
 is off. The worker then ends its queued jobs `interrupted`, although none ran.
 
 No witness is left, so the folder could be a backup whose queue has run, or
