@@ -35,6 +35,9 @@ struct Standing {
 
 /// What the workers know each row without a key by. Workers store these, so they must never change.
 pub fn row_names(jobs: &[Job], works: &[Option<Work>]) -> Vec<Option<Names>> {
+    if works.iter().all(Option::is_none) {
+        return vec![None; works.len()];
+    }
     let mut above = HashMap::new();
     let mut numbered = |way: Hash, work: &Work| {
         let [name, _] = names(way, work);
