@@ -1,15 +1,15 @@
-# Each cancel with a far deadline keeps about 48 bytes in the journal until then, with no bound
+# Cancels with far deadlines grow the journal without bound
 
-**Open.** Found by a model that tested the real programs. `testing/regressions/known/cancels-with-far-deadlines-stay-in-the-journal.py` shows it.
+**Found by** a model that tested the real programs.
 
-**What a user does.** A user's own client sends 5,000 cancels, each with a deadline 100 years ahead. The worker's clock then passes 18 days.
+**How it showed.** A user's own client sent 5,000 cancels, each with a deadline 100 years ahead. After 18 days the journal still had 254 to 258 kB, against
+13 to 17 kB. `sealrun` itself limits `--ttl` to 7 days, so it takes another client or a wrong clock.
 
-**What they see.** The journal still has 254 to 258 kB, against 13 to 17 kB. It is not plain use:
-the script needs the wire client, since `sealrun` limits `--ttl` to 7 days.
+**Cause.** Compaction keeps a dropped cancel's ID until its deadline, so that its request can never run.
 
-**How often.** 3 of 3. With deadlines of an hour (the control), 2 of 2 hold.
+**Fix.** Each user may have 512 cancels, of requests that the worker never had, with deadlines over 14 days ahead. Further ones get "not now", as their requests do. The count ends once the
+latest of their deadlines is within 14 days.
 
-**The cause.** By journal/bugs/a-user-grows-the-journal-for-good.md, compaction keeps a dropped cancel's ID and deadline, so that its request can never run.
+**Cost.** A request whose cancel was put off can run once its deadline is near, unless the cancel is repeated then. Its user was never told that it is cancelled.
 
-**A lead for the fix.** A quota of such IDs for each user, with "not now" beyond it.
-It was not built. A request whose cancel was put off can still run once its deadline is near, unless its user cancels again.
+**Tests.** `a_user_has_a_quota_of_cancels_with_far_deadlines`, and [a script](../../testing/regressions/core/cancels-with-far-deadlines-stay-in-the-journal.py).

@@ -30,6 +30,7 @@ mod commits;
 mod compaction;
 mod effect;
 mod ending;
+mod far_cancels;
 mod fleet;
 mod gate;
 mod grants;

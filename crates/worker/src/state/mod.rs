@@ -33,6 +33,7 @@ pub struct State {
     pub floor_ms: u64,
     /// The dropped jobs that the floor does not cover yet, with their deadlines.
     pub dropped: BTreeMap<JobId, u64>,
+    pub far_cancels: BTreeMap<Hash, record::FarCancels>,
     /// When keys were last forgotten.
     pub forgot_ms: Option<u64>,
     /// Every task that has ever had `require_key`.
@@ -142,6 +143,7 @@ pub enum Subject {
     RunFolder,
     Obeyed(u64),
     Dropped(JobId),
+    FarCancels(Hash),
     Forgot,
 }
 
@@ -192,6 +194,7 @@ impl State {
                     self.homes.remove(&Subject::Obeyed(oldest));
                 }
             }
+            Record::FarCancels(user, it) => drop(self.far_cancels.insert(*user, *it)),
             Record::Dropped(job, deadline_ms) => drop(self.dropped.insert(*job, *deadline_ms)),
             Record::Forgot(time_ms) => self.forgot_ms = self.forgot_ms.max(Some(*time_ms)),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
@@ -316,6 +319,9 @@ impl State {
             Subject::RunFolder => self.run_folder.clone().map(Record::RunFolder),
             Subject::AsFiles => Some(Record::AsFiles(self.as_files.clone())),
             Subject::Obeyed(number) => Some(Record::Obeyed(number, *self.obeyed.get(&number)?)),
+            Subject::FarCancels(user) => {
+                Some(Record::FarCancels(user, *self.far_cancels.get(&user)?))
+            }
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
@@ -544,6 +550,7 @@ impl Subject {
             Record::RunFolder(_) => Some(Self::RunFolder),
             Record::AsFiles(_) => Some(Self::AsFiles),
             Record::Obeyed(number, _) => Some(Self::Obeyed(*number)),
+            Record::FarCancels(user, _) => Some(Self::FarCancels(*user)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),
             Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),

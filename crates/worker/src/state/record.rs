@@ -67,6 +67,9 @@ pub enum Record {
     Settled(#[n(0)] Head, #[n(1)] Signed),
     #[n(12)]
     SpentKey(#[n(0)] SpentKey),
+    /// How many cancels a user has sent with deadlines that are too far ahead, by the name's hash.
+    #[n(121)]
+    FarCancels(#[n(0)] Hash, #[n(1)] FarCancels),
     #[n(120)]
     Row(#[n(0)] Box<super::rows::RowJob>),
     /// Forgets one key, or all of that name's keys.
@@ -323,6 +326,15 @@ pub struct Stored {
     /// What the result counts for in the entry that it is being carried to.
     #[cbor(skip)]
     pub kept_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct FarCancels {
+    #[n(0)]
+    pub count: u32,
+    /// The latest of their deadlines.
+    #[n(1)]
+    pub until_ms: u64,
 }
 
 /// What remains of a keyed job after it is dropped.

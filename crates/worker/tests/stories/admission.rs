@@ -227,6 +227,31 @@ fn a_deadline_that_is_years_away_keeps_no_refusal_and_only_the_id_of_a_cancel() 
 }
 
 #[test]
+fn a_user_has_a_quota_of_cancels_with_far_deadlines() {
+    let mut bench = Bench::new();
+    let far = |request: &mut Request| request.deadline_ms += 100 * DAY.as_millis() as u64;
+    let is_put_off = |bench: &mut Bench, is_far: bool| {
+        let request = bench.request(OWNER, "echo", |it| {
+            if is_far {
+                far(it)
+            }
+        });
+        let answer = bench.ask(OWNER, ClientMessage::Cancel(request));
+        matches!(answer[..], [WorkerMessage::NotNow(_, Wait::TooFarAhead)])
+    };
+    let cancels = (0..511).map(|_| ClientMessage::Cancel(bench.request(OWNER, "echo", far)));
+    let cancels = Vec::from_iter(cancels);
+    bench.ask_all(OWNER, cancels);
+    assert!(!is_put_off(&mut bench, true));
+    assert!(is_put_off(&mut bench, true) && !is_put_off(&mut bench, false));
+    bench.pass(DAY * 18);
+    bench.restart();
+    assert!(is_put_off(&mut bench, true));
+    bench.pass(DAY * 80);
+    assert!(!is_put_off(&mut bench, true));
+}
+
+#[test]
 fn what_is_carried_of_dropped_jobs_is_not_kept_twice() {
     let mut bench = Bench::new();
     let far = |request: &mut Request| request.deadline_ms += 100 * 365 * 24 * 3600 * 1000;

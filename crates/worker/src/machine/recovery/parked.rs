@@ -86,6 +86,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::RunFolder(_)
         | Record::Obeyed(..)
         | Record::Dropped(..)
+        | Record::FarCancels(..)
         | Record::Forgot(_)
         | Record::Invite(_)
         | Record::Floor(_)
