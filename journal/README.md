@@ -168,6 +168,21 @@ keeper is a shim.
 | [The parked work](parked-work.md) | Pools, segments and speed work that are not in the tree. |
 | [What format 6's fixes cost](what-format-6-cost.md) | Speed, disk and waiting. |
 
+## The last known second runs, losses and wrong answers
+
+| Entry | What it settles |
+|---|---|
+| [Workers remember rows](workers-remember-rows.md) | Why no harm to a home can repeat a sheet's row. |
+| [Asking other workers](asking-other-workers.md) | How a home learns that a reagent's key is spent outside a fleet. |
+| [Agreed tasks](agreed-tasks.md) | What a fleet does while its workers differ on `require_key`. |
+| [Slots' cgroups](slot-cgroups.md) | How a kill for memory is traced to a job, and why that takes a third unit. |
+| [The limits](the-limits.md) | What was tried against each case that no safe default removes. |
+| [Going on after a gap](going-on-after-a-gap.md) | Not taken: starting work unasked after most mirrors are lost. |
+| [Reagents with one mirror](reagents-with-one-mirror.md) | Not taken: refusing them. |
+| [A tracer for each slot](a-tracer-for-each-slot.md) | Not taken: learning how every helper of a task ends. |
+| [Hiding running jobs](hiding-running-jobs.md) | Not taken: keeping restores out of their folders. |
+| [Keyed jobs ahead](keyed-jobs-ahead.md) | Not taken: committing no keyed start ahead. |
+
 ## What the checks found
 
 | Entry | What it covers |
