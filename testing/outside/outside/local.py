@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from . import checker, counter, privacy, record, stalls
+from . import checker, counter, owner, privacy, record, stalls
 from .absence import Absence
 from .daemon import Daemon, free_ports, until
 from .disks import small_disk
@@ -91,6 +91,7 @@ class World:
             self.site.enrol(name, worker.folder, folder / OWNER)
         self.load = Load(loaded, USERS, folder / "homes", folder / "record", 10, REVOKED_USER)
         self.side_loads: list[Load] = []
+        stack.enter_context(owner.attending(self._by_name.values()))
 
     def trials(self, going: Callable[[], bool]) -> list[Callable[[], None]]:
         """Stories that run beside the faults."""
