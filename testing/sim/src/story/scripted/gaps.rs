@@ -16,38 +16,48 @@ const RESUME: Command = Command::Resume { pause: None, task: None };
 
 #[test]
 fn an_original_runs_nothing_that_its_copy_may_have_run() -> Result<(), Violation> {
-    for has_recorded_a_start in [false, true] {
-        let mut story = Story::with_sure_tasks()?;
-        story.world.command(0, Command::Pause { task: None });
-        let queued = story.send_keyless();
-        story.world.run_for(10 * SECOND)?;
-        let site = story.folder();
-        story.world.nodes[2].deaf_until = Duration::MAX;
-        story.world.hang_up(WORKER);
-        if has_recorded_a_start {
-            story.world.command(0, RESUME);
-        }
-        story.world[WORKER].paused_until = Duration::MAX;
-        story.world.install(1, site);
-        story.world.run_for(10 * SECOND)?;
-        story.world.command(1, RESUME);
-        story.step_until(|it| it.state(queued).is_some())?;
+    let mut story = Story::with_sure_tasks()?;
+    story.world.command(0, Command::Pause { task: None });
+    let queued = story.send_keyless();
+    story.world.run_for(10 * SECOND)?;
+    let site = story.folder();
+    story.world.nodes[2].deaf_until = Duration::MAX;
+    story.world.hang_up(WORKER);
+    story.world[WORKER].paused_until = Duration::MAX;
+    story.world.install(1, site);
+    story.world.run_for(10 * SECOND)?;
+    story.world.command(1, RESUME);
+    story.step_until(|it| it.state(queued).is_some())?;
 
-        story.world.remove_copy(1);
-        (0..2).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
-        story.world.nodes[2].deaf_until = Duration::ZERO;
-        story.world.resume(WORKER);
-        story.world.run_for(60 * SECOND)?;
-        story.world.command(0, RESUME);
-        for _ in 0..2 {
-            // The checker would see a second start.
-            story.run_new_work()?;
-            assert_eq!(story.world.status(0).map(|it| it.queued), Some(1));
-            story.world.stop(WORKER, Stop::Kill);
-            story.world.run_for(30 * SECOND)?;
-        }
+    story.world.remove_copy(1);
+    (0..2).for_each(|node| story.world.swap_mirror_disk(node, &FakeDisk::new()));
+    story.world.nodes[2].deaf_until = Duration::ZERO;
+    story.world.resume(WORKER);
+    story.world.run_for(60 * SECOND)?;
+    story.world.command(0, RESUME);
+    for _ in 0..2 {
+        // The checker would see a second start.
+        story.run_new_work()?;
+        assert_eq!(story.world.status(0).map(|it| it.queued), Some(1));
+        story.world.stop(WORKER, Stop::Kill);
+        story.world.run_for(30 * SECOND)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_start_that_first_commits_after_a_gap_is_taken_back() -> Result<(), Violation> {
+    let mut story = Story::with_sure_tasks()?;
+    story.world.command(0, Command::Pause { task: None });
+    let job = story.send_keyless();
+    story.world.run_for(10 * SECOND)?;
+    let before = story.world.status(0).map(|it| it.running);
+    story.world.command(0, RESUME);
+    story.step_until(|it| it.world.status(0).map(|it| it.running) > before)?;
+    story.empty_the_relay()?;
+    assert!(!story.world.checker.has_run(job));
+    story.world.end_a_pause(0);
+    story.step_until(|it| it.world.checker.has_run(job))
 }
 
 #[test]
