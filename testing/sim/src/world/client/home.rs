@@ -109,7 +109,14 @@ pub fn check_job(book: &Book, job: JobId, checker: &mut Checker) {
     }
     // No task here takes a file for this parameter.
     let is_mistaken = request.files.iter().flatten().any(|name| name == "n");
-    if is_mistaken && checker.outcome(job).is_some_and(|it| it.state != State::Cancelled) {
+    // After a gap, a cancel cannot say that no copy of the worker has run the job.
+    let is_cancel = |state, note: &str| match state {
+        State::Interrupted => {
+            note.ends_with("cancelled before it arrived") && !checker.has_run(job)
+        }
+        state => state == State::Cancelled,
+    };
+    if is_mistaken && checker.outcome(job).is_some_and(|it| !is_cancel(it.state, &it.note)) {
         checker.fail(Promise::P4, format!("job {job:?} was accepted with a file for a number"));
     }
 }
