@@ -18,7 +18,7 @@ worker's has the epoch, term and number of its last commit. After a reboot both 
 | A mirror finds | It is | Fleets and starts | A running worker | Reads while the worker is off |
 |---|---|---|---|---|
 | A new store, or its memo | current | count it | counts it | count it |
-| No memo | unproven | need every node | counts it, but reagents need every member once | need every member once |
+| No memo | unproven | need every node | counts it, but keyed jobs need every member once | need every member once |
 | A later memo, another store's, or a copied folder | restored | need every node | needs every member once | need every member |
 
 ## What the model found
@@ -43,7 +43,7 @@ another losing power. That is an ordinary outage, so a running worker counts an 
 ## What is left, and whether it has a fix
 
 - **Two copies of a worker, and a snapshot restored with a reboot or most mirrors lost.** The original sees an ordinary
-  outage. So [only reagents wait](bugs/a-cut-off-original-runs-its-copys-job-again.md), and other work can run twice.
+  outage. So [only jobs with keys wait](bugs/two-copies-run-a-keyed-job-after-a-restore-and-a-reboot.md), and other work can run twice.
 - **A worker and its only mirror, or all three, restored with a reboot.** Every party then sees a power cut. Without the
   worker's reboot, its memo shows the gap.
 - **A snapshot with memory** takes the memo along. So does a disk that has run on another machine and comes back old,

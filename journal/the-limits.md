@@ -3,7 +3,7 @@
 When the second runs, losses and wrong answers of 0.5.0 were sorted, nine cases were set aside as limits. Each came with the claim that no safe default removes it without stopping work that sealrun must do.
 That work includes going on with one node of three down, with a third of the workstations off, and with a relay of one node.
 
-A model that had written none of those arguments then looked for such a default. **Ran** marks what it tried on the real programs or in a shell. All else was worked out on paper, and none of these remedies was built.
+A model that had written none of those arguments then looked for such a default. **Ran** marks what it tried on the real programs or in a shell. All else was worked out on paper, and a remedy was built only where it says so.
 Eight limits stand. The fourth was stated too narrowly, and hid a bug. [Known issues](../docs/known-issues.md) states them for users.
 
 ## 1. One key goes to workers that share no fleet
@@ -50,7 +50,7 @@ entry, so the original saw that the mirror had gone back. The first try here mad
 | Hold every job. | A node that reboots while another is down would stop all work. [That was tried](snapshots.md), and stalled ordinary outages. |
 | Make a cut-off original stop after a lease. | It would also stop after every outage of the relay, which it cannot tell from a cut. |
 
-**It stands for jobs without a key, and is refuted for those with one.** `known/two-copies-run-a-keyed-job-after-a-restore-and-a-reboot.py` shows that bug.
+**It stands for jobs without a key, and is refuted for those with one.** The first remedy [was built](bugs/two-copies-run-a-keyed-job-after-a-restore-and-a-reboot.md).
 
 ## 5. A worker's only mirror is lost, and its queue ends `interrupted`
 

@@ -28,6 +28,7 @@ impl<D: Disk> Worker<D> {
         let must_wait = |job: &Active| {
             all || self.gate().of_instrument(job.task()).is_some()
                 || self.gap_holding(job).is_some()
+                || self.gate().of_key(job).is_some()
         };
         for job in self.scheduler.withdrawable(must_wait) {
             if let Stage::Starting(start) = self.set_stage(job, Stage::Queued) {

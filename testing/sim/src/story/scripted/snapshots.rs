@@ -208,20 +208,54 @@ fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result
         story.world.nodes[1].deaf_until = Duration::MAX;
         story.world.stop(Who::Node(0), Stop::PowerLoss);
         story.world.run_for(60 * SECOND)?;
-        let [reagent, other] =
-            [("reagent", "FC2"), ("quick", "Q")].map(|it| story.submit(it.0, it.1));
+        let [reagent, keyed] =
+            [("reagent", "FC2"), ("slow", "Q")].map(|it| story.submit(it.0, it.1));
+        let other = story.submit_keyless();
         story.world.run_for(60 * SECOND)?;
         if restarts {
             story.world.stop(WORKER, Stop::Kill);
             story.world.run_for(60 * SECOND)?;
         }
-        assert!(story.state(other).is_some() && story.state(reagent).is_none());
-        let later = story.submit("quick", "R");
+        assert!(story.state(other).is_some());
+        let (keyless, later) = (story.submit_keyless(), story.submit("quick", "R"));
         story.world.run_for(60 * SECOND)?;
-        assert_eq!([reagent, later].map(|it| story.state(it).is_none()), [true, restarts]);
+        assert!(story.state(keyless).is_some());
+        assert_eq!([reagent, keyed, later].map(|it| story.state(it)), [None; 3]);
         story.world.nodes[1].deaf_until = Duration::ZERO;
         story.world.run_for(120 * SECOND)?;
-        assert!(story.state(reagent).is_some() && story.state(later).is_some());
+        assert!([reagent, keyed, later].iter().all(|&it| story.state(it).is_some()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_that_a_clone_ran_waits_behind_a_restore_with_a_reboot() -> Result<(), Violation> {
+    let resume = || Command::Resume { pause: None, task: None };
+    // Resumed at once, it records the start before it has heard of the reboot.
+    for delay in [Duration::ZERO, 30 * SECOND] {
+        let mut story = Story::untampered()?;
+        story.world.command(0, Command::Pause { task: None });
+        let job = story.submit("quick", "Q");
+        story.world.run_for(10 * SECOND)?;
+        let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
+        story.world.nodes[2].deaf_until = Duration::MAX;
+        story.world[WORKER].paused_until = Duration::MAX;
+        story.world.hang_up(WORKER);
+        story.world.install(1, site);
+        story.world.run_for(10 * SECOND)?;
+        story.world.command(1, resume());
+        story.step_until(|story| story.state(job).is_some())?;
+        assert!(story.world.checker.has_run(job));
+        story.world.remove_copy(1);
+        story.world.nodes[1].deaf_until = Duration::MAX;
+        story.roll_back(0, &disk, Stop::PowerLoss);
+        story.world.nodes[2].deaf_until = Duration::ZERO;
+        story.world.resume(WORKER);
+        story.world.run_for(delay)?;
+        story.world.command(0, resume());
+        story.world.run_for(60 * SECOND)?;
+        let status = story.world.status(0).expect("the original runs");
+        assert_eq!((status.queued, status.running), (1, 0));
     }
     Ok(())
 }
@@ -297,6 +331,11 @@ fn a_worker_sees_that_rebooted_mirrors_lack_what_they_confirmed() -> Result<(), 
 }
 
 impl Story {
+    fn submit_keyless(&mut self) -> JobId {
+        let draft = Draft { key: None, ..self.draft("quick") };
+        self.world.submit(0, vec![draft])[0]
+    }
+
     fn untampered() -> Result<Self, Violation> {
         let mut story = Self::settled(0)?;
         story.world.tampering_percent = 0;
