@@ -19,7 +19,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::{Result, bail, ensure};
 use sealrun_client::{PastRow, Work, core::RowBook};
 use sealrun_protocol::row::{Names, Past, Row};
-use sealrun_protocol::{Hash, JobId, Rng};
+use sealrun_protocol::{Hash, JobId, Rng, RowName};
 use sealrun_storage::folder::Folder;
 
 use crate::Job;
@@ -75,6 +75,10 @@ impl<'a> Attempt<'a> {
     pub fn new(jobs: &'a [Job], works: &'a [Option<Work>], rerun: Rerun) -> Self {
         let (path, wall_ms, pasts, book) = Default::default();
         Self { jobs, works, path, wall_ms, rerun, names: row_names(jobs, works), pasts, book }
+    }
+
+    fn sheet(&self) -> Option<RowName> {
+        self.names.iter().flatten().next().map(|it| it.sheet)
     }
 
     /// The jobs that its pasts name.
@@ -159,30 +163,33 @@ impl Series {
             "this sheet's last run with --again was not seen to end, and its jobs may have started. \
              Resume it without --again; after that, --again makes new jobs"
         );
-        let (mut kept, mut dropped) = match unsent.zip(inherited) {
+        let (mut kept, dropped) = match unsent.zip(inherited) {
             Some((unsent, kept)) => without_unsent(attempt, kept, &unsent.rows, is_in_doubt)?,
             None if is_again => (rows.assign([]), Vec::new()),
             None => (kept(attempt, &rows, &earlier, &traces)?, Vec::new()),
         };
-        standings.check(attempt)?;
-        dropped.extend(standings.outdated().filter_map(|row| Some(kept[row].take()?.intent)));
+        standings.check(attempt, &earlier, &kept)?;
+        let outdated = standings.outdated().filter_map(|row| Some(kept[row].take()?.intent));
+        let outdated = HashSet::<_>::from_iter(outdated);
+        // Another plate's job gives way to one that the worker has for this very sheet.
+        let versions = earlier.iter().filter(|it| rows.is_nested(it)).flat_map(|it| &it.run.rows);
+        let versions = HashSet::<_>::from_iter(versions.map(|ran| ran.intent));
+        for (row, ran) in kept.iter_mut().enumerate() {
+            ran.take_if(|ran| standings.has_run(row) && !versions.contains(&ran.intent));
+        }
         let ran = |(index, work): (usize, &Option<Work>)| {
             let work = work.as_ref()?;
             let ran = kept[index].cloned().unwrap_or_else(|| Ran {
-                rule: (attempt.rerun == Rerun::Again).then(|| standings.rerun(index)),
+                rerun: standings.rerun(index, attempt),
                 ..Ran::new(Hash(rng.bytes()), work)
             });
             Some(ran.spelt(work, Some(attempt.jobs[index].cells)))
         };
         let all = Vec::from_iter(attempt.works.iter().enumerate().map(ran));
         let intents = Vec::from_iter(all.iter().map(|it| Some(it.as_ref()?.intent)));
-        let told = all.iter().zip(&attempt.names).enumerate().map(|(index, (ran, names))| {
-            Some(Row {
-                names: (*names)?,
-                rule: standings.rule(index, ran.as_ref()?, attempt.rerun),
-            })
-        });
-        let told = Vec::from_iter(told);
+        let told =
+            |(index, ran): (usize, &Option<Ran>)| standings.told(index, ran.as_ref()?, attempt);
+        let told = Vec::from_iter(all.iter().enumerate().map(told));
 
         // An earlier run that has become this one needs no record of its own.
         let own = HashSet::<_>::from_iter(intents.iter().flatten());
@@ -195,8 +202,8 @@ impl Series {
         let mut replaced =
             BTreeSet::from_iter(merged.iter().flat_map(|it| &it.run.replaced).copied());
         // Two plates that only share a control are no versions of each other, and each keeps its own.
-        let redone = earlier.iter().filter(|it| is_again && rows.is_nested(it));
-        replaced.extend(redone.flat_map(Overlap::intents).chain(dropped));
+        let nested = earlier.iter().filter(|it| rows.is_nested(it)).flat_map(Overlap::intents);
+        replaced.extend(nested.filter(|it| is_again || outdated.contains(it)).chain(dropped));
         let run = Run {
             path: attempt.path.clone(),
             wall_ms: merged.first().map_or(attempt.wall_ms, |it| it.run.wall_ms),
@@ -205,7 +212,10 @@ impl Series {
             replaced,
             revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
             is_open: is_again || is_open,
-            is_first: Some(!is_again && earlier.iter().all(Overlap::is_first)),
+            is_first: Some(
+                !is_again && outdated.is_empty() && earlier.iter().all(Overlap::is_first),
+            ),
+            sheet: attempt.sheet(),
         };
         if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
             let (number, is_open) =

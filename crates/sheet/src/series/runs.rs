@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 use minicbor::{Decode, Encode};
 use sealrun_client::Work;
 use sealrun_protocol::job_key::{Case, form};
-use sealrun_protocol::row::Rule;
-use sealrun_protocol::{Address, Hash, codec};
+use sealrun_protocol::row::Row;
+use sealrun_protocol::{Address, Hash, RowName, codec};
 use sealrun_storage::checksum::{self, crc32_le};
 use sealrun_storage::folder::{Folder, unless_missing};
 
@@ -56,6 +56,9 @@ pub struct Run {
     /// Whether no `--again` has made any of its jobs. Earlier releases did not say.
     #[n(7)]
     pub is_first: Option<bool>,
+    /// What the workers know its sheet by.
+    #[n(8)]
+    pub sheet: Option<RowName>,
 }
 
 /// A row without a key.
@@ -70,9 +73,10 @@ pub struct Ran {
     /// For an imported row, its [`Work::meaning`], which the plates of one template share.
     #[n(2)]
     pub values: Option<Hash>,
-    /// For a row that `--again` gave this intent, which may be sent only when the sheet is resumed.
+    /// For an intent that makes or collects a rerun, and may be sent only when the sheet is resumed.
+    /// The sheet may have been edited by then, and the worker knows the rerun only by these names.
     #[n(3)]
-    pub rule: Option<Rule>,
+    pub rerun: Option<Row>,
 }
 
 impl Runs {
@@ -187,7 +191,7 @@ impl Run {
 
 impl Ran {
     pub fn new(intent: Hash, work: &Work) -> Self {
-        Self { intent, names: vec![names(work.meaning, work)[0]], values: None, rule: None }
+        Self { intent, names: vec![names(work.meaning, work)[0]], values: None, rerun: None }
     }
 
     /// Adds the work's spellings, and those in `more`.

@@ -48,7 +48,7 @@ pub fn runs(past: Vec<Vec<PastRow>>) -> Vec<Run> {
                     let names = |work| Ran::new(intent, work).spelt(work, None).names;
                     let values = works.first().map(|work| work.meaning);
                     let names = works.iter().flat_map(names).collect();
-                    let ran = Ran { intent, names, values, rule: None };
+                    let ran = Ran { intent, names, values, rerun: None };
                     let number = *above.entry(ran.names[0]).and_modify(|it| *it += 1).or_insert(0);
                     if let Some((at, job)) =
                         lasts.insert((ran.names[0], number), (runs.len(), intent))

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::{Result, bail};
 use sealrun_client::{Work, core::RowJob};
 use sealrun_protocol::job_key::{Case, form};
-use sealrun_protocol::row::{Names, Past, Rule};
+use sealrun_protocol::row::{Names, Past, Row, Rule};
 use sealrun_protocol::{Hash, JobId, RowName};
 
 use super::choice::Overlap;
@@ -71,8 +71,8 @@ impl Standings {
     pub fn of(Attempt { jobs, pasts, book, .. }: &Attempt, earlier: &[Overlap]) -> Self {
         let recorded = || earlier.iter().flat_map(|it| &it.run.rows).filter(|_| !pasts.is_empty());
         let intents = HashSet::<_>::from_iter(recorded().map(|ran| ran.intent));
-        let followed = recorded().filter_map(|ran| match ran.rule {
-            Some(Rule::After(job)) => job,
+        let followed = recorded().filter_map(|ran| match ran.rerun?.rule {
+            Rule::After(job) => job,
             _ => None,
         });
         let known = HashSet::<_>::from_iter(book.jobs.values().map(|it| it.job).chain(followed));
@@ -94,16 +94,26 @@ impl Standings {
     }
 
     /// Fails if the user has yet to choose, or might repeat an `--again` that the home has not seen.
-    pub fn check(&self, Attempt { jobs, rerun, .. }: &Attempt) -> Result<()> {
-        let stops = |it: &Standing| match rerun {
+    pub fn check(
+        &self,
+        attempt: &Attempt,
+        earlier: &[Overlap],
+        kept: &[Option<&Ran>],
+    ) -> Result<()> {
+        let (Attempt { jobs, rerun, .. }, sheet) = (attempt, attempt.sheet());
+        // The home's jobs settle only a sheet that it has run just as it is.
+        let is_recorded = earlier.iter().any(|it| it.run.sheet == sheet);
+        let stops = |row: usize, it: &Standing| match rerun {
             Rerun::Again => it.has_foreign_rerun,
             Rerun::Resume => false,
             Rerun::Unspecified => {
                 let is_others = it.past.is_some_and(|past| past.own != Some(past.newest));
-                it.is_newest_foreign && is_others && it.last.is_none()
+                let is_lost = kept[row].is_some_and(|ran| self.may_be_lost(row, ran, attempt));
+                it.is_newest_foreign && is_others && (it.last.is_none() || !is_recorded || is_lost)
             }
         };
-        let mut stopped = self.0.iter().zip(*jobs).filter(|(it, _)| stops(it));
+        let stopped = self.0.iter().enumerate().filter(|(row, it)| stops(*row, it));
+        let mut stopped = stopped.map(|(row, it)| (it, &jobs[row]));
         let Some((Standing { past: Some(past), .. }, Job { row, worker, .. })) = stopped.next()
         else {
             return Ok(());
@@ -128,10 +138,9 @@ impl Standings {
         }
     }
 
-    /// The rows whose jobs in the home an `--again` has replaced. A pending one gets its own answer.
+    /// The rows whose jobs in the home an `--again` has replaced.
     pub fn outdated(&self) -> impl Iterator<Item = usize> {
-        let is_outdated = |it: &Standing| it.has_foreign_rerun && !it.is_pending();
-        self.0.iter().enumerate().filter(move |(_, it)| is_outdated(it)).map(|(row, _)| row)
+        self.0.iter().enumerate().filter(|(_, it)| it.is_outdated()).map(|(row, _)| row)
     }
 
     /// Whether the worker has a job of this sheet for the row.
@@ -139,27 +148,48 @@ impl Standings {
         self.0[row].past.is_some_and(|it| it.own.is_some())
     }
 
-    /// For `--again`. Two machines that know of the same jobs name the same one.
-    pub fn rerun(&self, row: usize) -> Rule {
+    /// For a new intent that makes a rerun, or collects one. Two machines that know of the same jobs
+    /// follow the same one.
+    pub fn rerun(&self, row: usize, attempt: &Attempt) -> Option<Row> {
         let it = &self.0[row];
         let newest = it.past.map(|past| past.newest).filter(|_| !it.is_pending());
-        Rule::After(newest.or(it.last.map(|last| last.job)))
+        let rule = match attempt.rerun {
+            Rerun::Again => Rule::After(newest.or(it.last.map(|last| last.job))),
+            _ => it.is_outdated().then_some(Rule::Own)?,
+        };
+        Some(Row { names: attempt.names[row]?, rule })
     }
 
     /// For the row's request, if it needs one.
-    pub fn rule(&self, row: usize, ran: &Ran, rerun: Rerun) -> Rule {
+    pub fn told(&self, row: usize, ran: &Ran, attempt: &Attempt) -> Option<Row> {
         let it = &self.0[row];
         // The home has weighed the row's other jobs, and has given it none of them.
         let is_weighed = !it.is_newest_foreign && (it.past.is_some() || it.last.is_some());
-        ran.rule.unwrap_or(match rerun {
+        let rule = match attempt.rerun {
+            Rerun::Resume if self.may_be_lost(row, ran, attempt) => Rule::Resume,
+            _ if ran.rerun.is_some() => return ran.rerun,
             _ if is_weighed || it.has_foreign_rerun && it.last.is_some() => Rule::Own,
             Rerun::Resume => Rule::Resume,
             _ => Rule::First,
-        })
+        };
+        Some(Row { names: attempt.names[row]?, rule })
+    }
+
+    /// Whether a foreign job may be the rerun that the home meant for another version of the sheet.
+    fn may_be_lost(&self, row: usize, ran: &Ran, attempt: &Attempt) -> bool {
+        let is_edited = |it: Row| it.rule != Rule::Own && Some(it.names) != attempt.names[row];
+        self.0[row].is_newest_foreign
+            && ran.rerun.is_some_and(is_edited)
+            && !attempt.book.jobs.contains_key(&ran.intent)
     }
 }
 
 impl Standing {
+    /// A pending request gets its own answer.
+    fn is_outdated(&self) -> bool {
+        self.has_foreign_rerun && !self.is_pending()
+    }
+
     fn is_pending(&self) -> bool {
         self.last.is_some_and(|it| it.is_pending)
     }
