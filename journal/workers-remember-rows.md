@@ -31,6 +31,9 @@ A request carries two names of its row, a digest of its sheet, and a rule. [The 
 - **A row outlasts its job.** Its record keeps the outcome's summary, since an alias to a dropped job would otherwise be waited on for ever.
   Compaction carries it until `max_rows` newer ones exist.
 
+[A review](review-of-the-twenty-fixes-3.md) then added three rules. A rerun keeps the names under which it was begun, even if the sheet is edited. The
+home's jobs settle only a sheet that it has run just as it is. And another plate's job gives way to one that the worker has for this very sheet.
+
 `repair` now lists each worker's jobs, and saves those that the home lacks. That covers the tools that cut a file in place.
 
 ## What went, and what stayed
