@@ -32,6 +32,7 @@ file fails once that file is gone, so now the disk is asked after every job that
 | The probe alone. | Not enough: a file that is still in memory can be dropped between the question and the worker's read. So the result's own files are written out first, without a flush. |
 | On overlayfs, sync each file. | Not built. It cannot speak for a file that was deleted, or whose error another program took, and the script does both. |
 | **On overlayfs, ask the disk below.** | Chosen. An overlay's `statfs` gives that disk's counts of blocks and inodes, so the shim looks for a mount with the same four numbers. Docker binds `/etc/hosts` from its own disk. The script imitates that, and Docker itself was not tried. |
+| **Treat FUSE as an overlay.** | Chosen after a review, in which a reagent succeeded with zeros on fuse-overlayfs. Linux passes `syncfs` on only for virtiofs, which is exempt and was not tried. No probe is set on FUSE, since it would answer for the wrong file system. |
 | Refuse every overlay. | It would stop each first trial in a container. Only one whose disk is out of sight is refused. |
 | Before Linux 5.8, sync each file. | Not built, for the same reason. Such a kernel is refused, unless its table of types has `s_wb_err`, the count that 5.8 added. No vendor's kernel was tried. |
 

@@ -62,6 +62,16 @@ def case_a_colleague_has_spent_it():
         is_stopped(rig, "run", "v", *FC1)
 
 
+def case_the_first_worker_no_longer_has_the_task():
+    with Rig() as rig:
+        two_workers(rig)
+        rig.cli("run", "w", *FC1)
+        change_tasks(rig, rig.counted_tasks(), QC), rig.cli("workers", user=HOME)
+        is_stopped(rig, "run", "v", *FC1)
+        rig.kill("w")
+        only_new_keys_go(rig, ["FC1"])
+
+
 def case_a_reagent_that_never_started_can_move():
     with Rig() as rig:
         two_workers(rig)

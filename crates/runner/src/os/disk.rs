@@ -6,7 +6,8 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{FsWord, Mode, OFlags, StatFs, fstatfs};
 use rustix::io::Errno;
@@ -16,6 +17,7 @@ use super::{mounts, remove_tree};
 use crate::folders;
 
 const OVERLAY: FsWord = 0x794c_7630;
+const FUSE: FsWord = 0x6573_5546;
 /// A busy disk's free room can change between two looks at it.
 const COMPARISONS: usize = 100;
 
@@ -38,15 +40,16 @@ impl Disk {
             ));
         }
         let file = File::open(folder)?;
-        if fstatfs(&file)?.f_type != OVERLAY {
+        if !is_layer(&file)? {
             return Ok(Self(file));
         }
         let mut others = mounts::disks()?.into_iter().filter_map(|point| open_plain(&point));
         others.find(|other| lies_under(other, &file)).map(Self).ok_or_else(|| {
             io::Error::other(
-                "the worker's folder is on an overlay, as in a container without a volume, which \
-                 does not say whether its disk has dropped a write, so a job could succeed with \
-                 zeros in its files; move the folder and its run folder into a volume",
+                "the worker's folder is on FUSE or an overlay, as in a container without a volume, \
+                 which does not say whether its disk has dropped a write, so a job could succeed \
+                 with zeros in its files; move the folder and its run folder into a volume, or \
+                 onto a plain disk",
             )
         })
     }
@@ -54,6 +57,12 @@ impl Disk {
     /// A handle whose syncs tell of the failures from now on.
     pub fn reopen(&self) -> io::Result<Self> {
         File::open(format!("/proc/self/fd/{}", self.0.as_raw_fd())).map(Self)
+    }
+
+    /// False if it lies under that folder. A probe there would answer only for the layer.
+    pub fn shows(&self, folder: &Path) -> bool {
+        let kind = |it: StatFs| it.f_type;
+        rustix::fs::statfs(folder).is_ok_and(|it| Ok(kind(it)) == fstatfs(&self.0).map(kind))
     }
 
     /// Waits for everybody's writes. It also reports an earlier failure, unless some such sync has.
@@ -96,6 +105,19 @@ impl DiskProbe {
     }
 }
 
+/// Whether it keeps its files on another disk, and passes no sync of the whole on to that. Of FUSE's
+/// kinds only virtiofs does: see `sync_fs` in Linux's fs/fuse.
+fn is_layer(folder: &File) -> io::Result<bool> {
+    Ok(match fstatfs(folder)?.f_type {
+        FUSE => {
+            let device = folder.metadata()?.dev();
+            let is_here = |point: &PathBuf| point.metadata().is_ok_and(|it| it.dev() == device);
+            !mounts::of_host()?.iter().any(is_here)
+        }
+        kind => kind == OVERLAY,
+    })
+}
+
 /// Vendors add the count to older kernels, whose table of types then names its field.
 fn counts_failed_writes() -> bool {
     let has_field = |types: Vec<u8>| types.split(|&byte| byte == 0).any(|it| it == b"s_wb_err");
@@ -117,7 +139,7 @@ fn open_plain(path: &Path) -> Option<File> {
         .and_then(|_| File::open(path).ok())
 }
 
-/// An overlay gives the counts of the disk that takes its writes. A container often has some other
+/// A layer gives the counts of the disk that takes its writes. A container often has some other
 /// file of that disk, as Docker's `/etc/hosts` is.
 fn lies_under(disk: &File, overlay: &File) -> bool {
     let counts = |it: StatFs| (it.f_blocks, it.f_bfree, it.f_files, it.f_ffree);

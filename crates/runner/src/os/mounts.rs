@@ -84,6 +84,11 @@ pub fn disks() -> io::Result<BTreeSet<PathBuf>> {
     points(|kind| DISKS.iter().any(|disk| disk.as_bytes() == kind))
 }
 
+/// The mount points of folders that a virtual machine's host shares with it.
+pub fn of_host() -> io::Result<BTreeSet<PathBuf>> {
+    points(|kind| kind == b"virtiofs")
+}
+
 fn points(is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<BTreeSet<PathBuf>> {
     let point = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');

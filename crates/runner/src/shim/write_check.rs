@@ -17,7 +17,8 @@ pub struct WriteCheck {
 
 impl WriteCheck {
     pub fn new(disk: Disk, scratch: PathBuf) -> Self {
-        let mut this = Self { disk, probe: None, scratch: Some(scratch) };
+        let scratch = Some(scratch).filter(|it| it.parent().is_some_and(|up| disk.shows(up)));
+        let mut this = Self { disk, probe: None, scratch };
         this.clear(false);
         this
     }

@@ -86,8 +86,7 @@ impl Book {
             *address != worker
                 && (fleet.is_none() || fleet_of(pinned) != fleet)
                 && pinned.is_in_use()
-                // Workers may give the task different names, and may differ on whether it needs a key.
-                && pinned.tasks.iter().any(|it| it.require_key && (is_reagent || it.name == task))
+                && pinned.may_have_consumed(task, is_reagent)
         });
         others.map(|(address, _)| address).collect()
     }
@@ -105,6 +104,14 @@ impl Book {
 }
 
 impl Pinned {
+    /// Workers may give the task different names, and may differ on whether it needs a key.
+    fn may_have_consumed(&self, task: &str, is_reagent: bool) -> bool {
+        // Its keys stay spent after its owner has taken the task out.
+        let has_list = self.card.as_ref().is_some_and(|card| card.list_key.is_some());
+        is_reagent && has_list
+            || self.tasks.iter().any(|it| it.require_key && (is_reagent || it.name == task))
+    }
+
     fn is_in_use(&self) -> bool {
         !self.is_removed && self.card.as_ref().is_some_and(|card| card.grant.is_some())
     }

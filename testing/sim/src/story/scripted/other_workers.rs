@@ -209,6 +209,21 @@ fn the_keys_of_a_task_that_gains_require_key_are_listed() -> Told {
     story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])
 }
 
+#[test]
+fn a_worker_is_still_asked_after_its_reagents_task_is_taken_out() -> Told {
+    let mut story = begin(0)?;
+    let job = story.send_key(FIRST, "reagent", "FC1", false);
+    story.await_entry(FIRST, job, |it| !it.is_open())?;
+    let others = story.world.settings.split_inclusive('\n');
+    story.world.settings = others.filter(|it| !it.contains("require_key = true")).collect();
+    story.world.add_setting(0, "");
+    story.world.query(SECOND, ClientMessage::Tasks);
+    story.idle(5)?;
+    story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])?;
+    story.world.switch_off(WORKER);
+    story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])
+}
+
 /// One mirror has missed the key. If another then forgets it, only the third still knows.
 #[test]
 fn mirrors_that_lag_or_have_gone_back_call_no_key_free() -> Told {
