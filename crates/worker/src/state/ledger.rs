@@ -34,7 +34,7 @@ pub struct Ledger {
     keys: BTreeMap<KeyId, (KeyHome, Option<KeyScope>)>,
     /// For each older entry whose key is still known: its [`KeyId::folded`], and its ID.
     refolded: BTreeSet<(KeyId, KeyId)>,
-    /// The reagents' keys that have too many zeros to be guessed, under their unpadded forms.
+    /// The keys that have too many zeros to be guessed, under their unpadded forms.
     padded: BTreeSet<(Family, KeyId)>,
     /// When each key was last forgotten. A restart learns only what the log still shows.
     forgotten_ms: BTreeMap<KeyId, u64>,

@@ -444,9 +444,9 @@ impl Accepted {
         (!own.is_spelt_as(folded)).then_some(folded)
     }
 
-    /// What a reagent's key is [filed under](job_key::filed_under).
+    /// What its key is [filed under](job_key::filed_under). Any task may gain `require_key` later.
     pub fn unpadded(&self) -> Option<Family> {
-        self.scope.filter(|&it| it == KeyScope::Worker)?;
+        self.scope?;
         let key = codec::decode::<Request>(&self.request.body).ok()?.key?;
         Some(Family::of(&job_key::filed_under(&key)?))
     }

@@ -229,7 +229,8 @@ impl<D: Disk> Worker<D> {
             );
         }
         for entry in filed.into_iter().filter(|it| it.id.family() != family) {
-            all.push((None, self.key_use(entry)?));
+            let used = self.key_use(entry)?;
+            all.extend(self.is_shared(&used).then_some((None, used)));
         }
         Ok(all)
     }

@@ -74,6 +74,19 @@ fn a_bare_form_that_is_only_held_has_not_started() -> Told {
     Ok(())
 }
 
+#[test]
+fn a_padded_key_counts_once_its_task_has_gained_require_key() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.new_key();
+    lab.define_assay(0, false);
+    lab.order_as(0, key, Action::Run("assay".into()), PADDED);
+    lab.finish()?;
+    lab.define_assay(0, true);
+    lab.idle(10)?;
+    assert!(matches!(lab.decide(0, key, BARE)?, Verdict::Refused(..)));
+    lab.expect_every_padding_taken(key)
+}
+
 impl Lab {
     /// The first worker has it in its queue.
     fn with_a_padded_job() -> Told<(Self, usize, JobId)> {
