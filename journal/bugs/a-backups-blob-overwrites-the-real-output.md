@@ -12,6 +12,8 @@ did not match. Neither step compared the bytes.
 has released, and a new blob is made of it. Writing back makes that comparison itself, since a cancel reaches it without opening the blob, and
 pieces can arrive from the mirrors after the opening.
 
+At first any zero in the folder passed for a hole, so the backup was still written over zeros that the task had written. Now only a true hole does.
+
 **Cost.** After a restart in the upload of an `interrupted` result, the part that was sealed is read once more.
 
 **Tests.** `testing/regressions/results/a-backups-blob-overwrites-the-real-output.py`, `a_trusted_folder_gets_back_what_it_released_and_keeps_its_other_data`,

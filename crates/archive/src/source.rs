@@ -14,7 +14,7 @@ use super::{
 use crate::{At, Error};
 use links::inner_target;
 use rustix::{
-    fs::{Mode, OFlags},
+    fs::{Mode, OFlags, SeekFrom, seek},
     io::Errno,
 };
 use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -205,7 +205,7 @@ impl Source {
         })
     }
 
-    /// Whether [`Self::restore`] would write over any byte that is neither zero nor the same.
+    /// Whether [`Self::restore`] would write over any other byte. A hole has none, but a task's zeros count.
     pub fn has_other_data(&self, bytes: &[u8], offset: u64) -> Result<bool, Error> {
         let (stretch, mut differs) = (offset..offset + bytes.len() as u64, false);
         self.each_file(stretch, |folder, path, Overlap { offset, part, .. }| {
@@ -213,7 +213,20 @@ impl Source {
             let len = file.metadata()?.len().saturating_sub(offset).min(part.len() as u64);
             let mut found = vec![0; len as usize];
             file.read_exact_at(&mut found, offset)?;
-            differs |= found.iter().zip(&bytes[part]).any(|(own, new)| *own != 0 && own != new);
+            let pairs = (offset..).zip(found.iter().zip(&bytes[part]));
+            let mut next_data = 0;
+            for (at, _) in pairs.filter(|(_, (own, new))| own != new) {
+                if at >= next_data {
+                    next_data = match seek(&file, SeekFrom::Data(at)) {
+                        Err(Errno::NXIO) => break,
+                        found => found?,
+                    };
+                }
+                if at == next_data {
+                    differs = true;
+                    break;
+                }
+            }
             Ok(())
         })?;
         Ok(differs)

@@ -97,6 +97,25 @@ async fn a_trusted_folder_gets_back_what_it_released_and_keeps_its_other_data() 
 }
 
 #[tokio::test]
+async fn a_trusted_folder_keeps_the_zeros_that_its_task_wrote_and_has_its_holes_filled() {
+    for is_hole in [false, true] {
+        let (world, mut own) = (World::new(), noise(LEN));
+        let (output, blob) = begin(&world, 0);
+        assert!((0..5).all(|chunk| output.seal(chunk).unwrap()));
+        let file = fs::File::options().write(true).open(world.path("job/out/data")).unwrap();
+        if is_hole {
+            file.set_len(13 * MIB as u64).unwrap();
+            file.write_all_at(&own[14 * MIB..], 14 * MIB as u64).unwrap();
+        } else {
+            own[13 * MIB..14 * MIB].fill(0);
+            file.write_all_at(&own, 0).unwrap();
+        }
+        assert!(world.output().restore(&blob, Trust::Folder).unwrap());
+        assert!(fs::read(world.path("job/out/data")).unwrap() == own);
+    }
+}
+
+#[tokio::test]
 async fn a_file_with_another_name_is_left_whole() {
     let world = World::new();
     let (output, blob) = begin(&world, 0);
