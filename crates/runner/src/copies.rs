@@ -16,6 +16,9 @@ use crate::folders::{self, Folders, SLOTS, STAMP, if_present};
 use crate::handover::Handover;
 use crate::os;
 
+/// Begins the name of the file that a worker puts in a job's folder before it makes holes there.
+pub const HOLLOW_MARK: &str = "has-holes-";
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
     /// No shim works in the former folder, and no other worker's folder names it.
@@ -174,13 +177,29 @@ pub fn have_same_bytes(one: &Path, other: &Path) -> io::Result<bool> {
     Ok(hash(one)? == hash(other)?)
 }
 
+fn has_hollow_mark(tree: &Path) -> io::Result<bool> {
+    let mut has_one = false;
+    os::walk(tree, |entry| {
+        let name = entry.path.file_name().unwrap_or_default();
+        has_one |= name.to_string_lossy().starts_with(HOLLOW_MARK);
+        Ok(())
+    })?;
+    Ok(has_one)
+}
+
 /// Returns whether all of it could be read.
 fn copy(from: &Path, draft: &Path, to: &Path, mode: Mode) -> io::Result<bool> {
     let Some(found) = if_present(from.symlink_metadata())? else { return Ok(false) };
     os::remove_tree(draft)?;
     draft.parent().map_or(Ok(()), folders::make_dir)?;
     let is_whole = if found.is_dir() {
-        let is_whole = os::copy_readable(from, draft, mode == Mode::Link)?;
+        let may_link: fn(&os::Entry) -> bool = match mode {
+            // Its holes may have to be filled, and nothing writes to a file that has a name elsewhere.
+            Mode::Link if has_hollow_mark(from)? => os::is_solid,
+            Mode::Link => |_| true,
+            Mode::Move | Mode::Copy => |_| false,
+        };
+        let is_whole = os::copy_readable(from, draft, may_link)?;
         os::sync_tree(draft).map(|()| is_whole)?
     } else if found.is_file() && if_present(fs::copy(from, draft))?.is_some() {
         fs::File::open(draft)?.sync_all().map(|()| true)?

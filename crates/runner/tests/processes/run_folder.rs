@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use sealrun_protocol::Address;
 use sealrun_runner::{
-    End, Remarks, SupervisorId, kill_tasks_in, prepare_run_folder, recover_run_folder,
+    End, HOLLOW_MARK, Remarks, SupervisorId, kill_tasks_in, prepare_run_folder, recover_run_folder,
     run_folder_of, shims_in,
 };
 
@@ -22,6 +22,7 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         no_restore_move_or_copy_of_the_workers_folder_harms_a_running_job,
         output_that_is_owed_follows_the_workers_folder,
         a_recovery_takes_no_room_and_leaves_the_output_until_a_start,
+        a_recovery_copies_a_sparse_file_only_if_its_holes_may_be_the_workers,
         a_job_that_runs_inside_the_workers_folder_stays_there,
         an_interrupted_jobs_files_leave_the_workers_folder_with_the_rest,
         a_folder_of_somebody_elses_is_left_alone,
@@ -116,6 +117,19 @@ fn a_recovery_takes_no_room_and_leaves_the_output_until_a_start() {
     assert!(!former.exists() && !recovered.exists());
     assert_eq!(data(&run_folder(top, "right")).1, 1);
     assert_eq!(fs::read_dir(top.join("right.jobs/left")).unwrap().count(), 0);
+}
+
+fn a_recovery_copies_a_sparse_file_only_if_its_holes_may_be_the_workers() {
+    for (mark, names) in [("other", 2), (HOLLOW_MARK, 1)] {
+        let lab = rig::new_lab();
+        let (top, folder) = (lab.path(), format!("jobs/{}", job(1)));
+        abandon(start(top, "worker"));
+        finish(top, &top.join("worker.jobs"));
+        shell(top, "rm -r worker; mkdir new");
+        shell(top, &format!("cd worker.jobs/{folder}; truncate -s 1M out/data; touch {mark}"));
+        let recovered = recover_run_folder(&top.join("new"), WORKER).unwrap();
+        assert_eq!(fs::metadata(recovered.join(folder).join("out/data")).unwrap().nlink(), names);
+    }
 }
 
 fn a_job_that_runs_inside_the_workers_folder_stays_there() {

@@ -4,20 +4,19 @@
 //! length counts the chunks that may be holes, which takes no block of a full disk.
 
 use sealrun_protocol::BlobId;
+use sealrun_runner::HOLLOW_MARK;
 use sealrun_storage::folder::unless_missing;
 use std::{
     fs, io,
     path::{Path, PathBuf},
 };
 
-const PREFIX: &str = "has-holes-";
-
 pub struct HollowMark(PathBuf);
 
 /// Whether the folder has the mark of any blob.
 pub fn is_hollow(folder: &Path) -> io::Result<bool> {
     for entry in fs::read_dir(folder)? {
-        if entry?.file_name().to_string_lossy().starts_with(PREFIX) {
+        if entry?.file_name().to_string_lossy().starts_with(HOLLOW_MARK) {
             return Ok(true);
         }
     }
@@ -26,7 +25,7 @@ pub fn is_hollow(folder: &Path) -> io::Result<bool> {
 
 impl HollowMark {
     pub fn of(folder: &Path, blob: BlobId) -> Self {
-        Self(folder.join(format!("{PREFIX}{blob}")))
+        Self(folder.join(format!("{HOLLOW_MARK}{blob}")))
     }
 
     pub fn chunks(&self) -> io::Result<Option<u32>> {
