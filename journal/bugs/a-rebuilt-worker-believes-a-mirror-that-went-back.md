@@ -10,7 +10,8 @@ damaged or restored disk exposes nothing.
 
 **Fix.** There are three rules.
 
-1. A disk that is known to have gone back needs the vote of every member that is not lost.
+1. A disk that is known to have gone back needs the vote of every member that is not lost, until it has committed again. At first the need
+   lasted as long as any adopted job, so a worker that was rebuilt during a run waited again at its next start.
 2. A member that was silent at a start, and returns without the log, no longer rules out another copy. The log then has a gap.
 3. A set that is founded after a lost quorum commits nothing until every mirror that has shown a copy knows of it. The lost members may have
    decided on those mirrors, which could otherwise elect an old disk. [The model of roots](../handover-model.md#roots) had this trace.

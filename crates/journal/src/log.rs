@@ -97,7 +97,7 @@ impl<D: Disk> Log<D> {
             false => (tail_bytes > 0).then_some(Repair::TornTail { bytes: tail_bytes }),
         };
         if matches!(repair, Some(Repair::Damage { .. })) {
-            marks.went_back = Some(true);
+            (marks.went_back, marks.has_caught_up) = (Some(true), None);
         }
         let mut log = Self {
             reserve: Reserve::open(&mut disk, settings.reserve_bytes)?,

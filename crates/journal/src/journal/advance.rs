@@ -67,7 +67,11 @@ impl<D: Disk> Journal<D> {
         if let (Ok(term), false) = (self.writing_term(), self.released.is_empty()) {
             self.log.append_releases(term, std::mem::take(&mut self.released))?;
         }
+        let was_starting = self.committed == 0;
         self.lead()?;
+        if was_starting && self.committed > 0 {
+            self.log.note_caught_up()?;
+        }
         self.name_loss(before.as_deref());
         self.warn_of_strangers();
         if !matches!(self.role, Role::Fenced) {

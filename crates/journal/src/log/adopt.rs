@@ -86,6 +86,19 @@ impl<D: Disk> Log<D> {
         self.was_behind() && self.marks.went_back == Some(true)
     }
 
+    /// Whether it [went back](Self::went_back), and has committed nothing since.
+    pub fn may_lack_commits(&self) -> bool {
+        self.went_back() && self.marks.has_caught_up.is_none()
+    }
+
+    /// Call it once a term has committed. A full disk only delays it.
+    pub fn note_caught_up(&mut self) -> Result<()> {
+        if self.marks.went_back.is_some() && self.marks.has_caught_up.replace(true).is_none() {
+            self.save_marks()?;
+        }
+        Ok(())
+    }
+
     /// The members that this disk knew before it caught up, even if that was before a restart.
     pub fn old_members(&self) -> Option<&[Address]> {
         self.marks.old_members.as_deref()
@@ -93,7 +106,7 @@ impl<D: Disk> Log<D> {
 
     /// A full disk only delays it.
     pub fn forget_behind(&mut self) -> Result<()> {
-        (self.marks.behind, self.marks.went_back) = (None, None);
+        (self.marks.behind, self.marks.went_back, self.marks.has_caught_up) = (None, None, None);
         self.save_marks().map(drop)
     }
 
@@ -101,7 +114,9 @@ impl<D: Disk> Log<D> {
     fn note_behind(&mut self, term: u64) -> Result<bool> {
         // A term is in the marks before its first entry is sent. This start's bid may come before the copy.
         let is_old = term > self.opened_term || self.marks.held == (0, 0);
-        let is_news = is_old && self.marks.went_back.replace(true).is_none();
+        let is_news = is_old
+            && self.marks.went_back.replace(true).is_none()
+                | self.marks.has_caught_up.take().is_some();
         if self.was_behind() && self.marks_saved && !is_news {
             return Ok(true);
         }

@@ -38,6 +38,9 @@ pub(crate) struct Marks {
     /// More was missing than a power cut can take. It is forgotten with `behind`.
     #[n(6)]
     pub went_back: Option<bool>,
+    /// It has committed since it went back, so it holds every commit again.
+    #[n(7)]
+    pub has_caught_up: Option<bool>,
     /// It was read from a file of today's version.
     #[cbor(skip)]
     pub is_current: bool,

@@ -48,6 +48,22 @@ fn the_owners_word_ends_that_wait() {
     world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
 }
 
+/// Its worker may need to remember for days that it was behind, as while an adopted run lasts.
+#[test]
+fn a_disk_that_has_caught_up_waits_for_no_member_until_it_goes_back_again() {
+    let mut world = World::running(3);
+    world.restore(0, &FakeDisk::new());
+    world.lead(0);
+    world.run_for(SECOND);
+    let caught_up = world.copies[0].disk.copy();
+    world.cut_power(0, 0);
+    world.confine(0, &[0, 1]);
+    world.lead(0);
+    assert!(world.journal(0).went_back());
+    world.restore(0, &caught_up);
+    world.lead_without(0, 2);
+}
+
 /// The lost members may have decided on the newcomers, which could then elect an old disk.
 #[test]
 fn every_mirror_with_a_copy_learns_of_a_new_root_before_it_commits() {
