@@ -119,7 +119,10 @@ pub enum Error {
     NotRunning(PathBuf),
     #[error("run this as the account that owns {}, or while the mirror is running", .0.display())]
     OtherOwner(PathBuf),
-    #[error("the running mirror did not carry out the command; run it again: {0}")]
+    #[error(
+        "the running mirror did not carry out the command: {0}. Run it again, but first restart the \
+         node if it still runs an earlier release"
+    )]
     Unanswered(io::Error),
     #[error(
         "the mirror's disk failed: {0}. If a file stays unreadable and the other mirrors are sound, move this one's folder away, and it starts as a new, empty one"
