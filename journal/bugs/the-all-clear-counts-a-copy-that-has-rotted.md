@@ -22,8 +22,11 @@ question that a drain asks, so nothing changed on the wire. It succeeds once a s
 | Unread copies count as short, as in a drain | For hours the alerts would say that data lacks copies, when none does. |
 | A command of its own, whose reading ends with it | Chosen. |
 
-**Cost.** Replacing a sound disk takes as long as the other nodes need to read those workers' data. A script that replaces disks on
-`/healthz/disks` alone is no safer than before, and must call the command.
+**Cost.** Replacing a sound disk takes as long as the other nodes need to read those workers' data.
+
+**The default.** At first `/healthz/disks` and `may_lose_a_disk` went on giving the mere count, so a script that was written for 0.5.0 lost the copy as
+before. They now need the reading, and the count is `/healthz/copies` and `all_clear`. An old script waits until it is edited, even one for reboots.
 
 **Tests.** `an_eject_counts_only_copies_that_were_read_since_it_began`, the seeds in which the worker stays away, which let a copy rot
-before an eject, and `testing/regressions/hosting/the-all-clear-counts-a-copy-that-has-rotted.py`.
+before an eject, and two scripts in `testing/regressions/hosting`: `the-all-clear-counts-a-copy-that-has-rotted.py` and
+`the-last-releases-guide-lets-the-last-sound-copy-go.py`.

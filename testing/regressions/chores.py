@@ -74,7 +74,9 @@ def start_and_lead(rig, worker):
 
 
 def is_all_clear(rig):
-    return all(status(rig, node)["may_lose_a_disk"] for node in nodes(rig))
+    """Up to 0.5.0 it had the other name."""
+    statuses = (status(rig, node) for node in nodes(rig))
+    return all(it.get("all_clear", it["may_lose_a_disk"]) for it in statuses)
 
 
 def all_clear(rig):

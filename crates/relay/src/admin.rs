@@ -300,7 +300,8 @@ fn status(report: &Report) -> Result<(), Error> {
         });
         let status = json!({
             "draining": draining,
-            "may_lose_a_disk": verdict.is_clear(),
+            "all_clear": verdict.is_clear(),
+            "may_lose_a_disk": verdict.lets_this_disk_go(),
             "disks": verdict.summary(),
             "counted": verdict.obstacle.is_none(),
             "short_of_copies": verdict.short_json(),

@@ -74,9 +74,9 @@ impl Verdict {
         self.obstacle.is_none() && self.short.is_empty()
     }
 
-    /// A mere count may include a copy that has rotted.
+    /// A mere count may include a copy that has rotted. A drain has the copies read too.
     pub fn lets_this_disk_go(&self) -> bool {
-        self.is_clear() && self.unread == Some(0)
+        self.is_clear() && (self.unread == Some(0) || self.is_draining)
     }
 
     /// On a relay that needs no tokens, workers have no institute.

@@ -16,7 +16,7 @@ def case_a_left_job_outlasts_disks_that_are_replaced_in_turn():
         def next_disk_may_go():
             with contextlib.suppress(OSError):
                 return all(
-                    opener.open(url.replace("ws", "http", 1) + "/healthz/disks", timeout=1).status == 200
+                    opener.open(url.replace("ws", "http", 1) + "/healthz/copies", timeout=1).status == 200
                     for url in rig.urls
                 )
 

@@ -25,7 +25,7 @@ def is_level(rig, name):
 def next_disk_can_go(rig):
     """docs/hosting.md, "Replace a disk"."""
     nodes = [rig.job("relay", "status", "--dir", rig.dir / f"relay{node}") for node in range(3)]
-    return all(it["may_lose_a_disk"] for it in nodes) and is_level(rig, "w") and is_level(rig, "big")
+    return all(it["all_clear"] for it in nodes) and is_level(rig, "w") and is_level(rig, "big")
 
 
 def replace_overnight(rig, member):

@@ -13,7 +13,7 @@ def state(rig, index):
 
 def settled(rig):
     until(
-        lambda: all(state(rig, i)["may_lose_a_disk"] and len(state(rig, i)["peers"]) == 2 for i in range(3)),
+        lambda: all(state(rig, i)["all_clear"] and len(state(rig, i)["peers"]) == 2 for i in range(3)),
         "the nodes",
         60,
     )

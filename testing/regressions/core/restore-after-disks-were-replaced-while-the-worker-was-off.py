@@ -4,9 +4,9 @@ The worker's folder is then restored from before the move."""
 from moves import *
 
 
-def may_lose_a_disk(rig, index):
+def is_all_clear(rig, index):
     return json.loads(rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout)[
-        "may_lose_a_disk"
+        "all_clear"
     ]
 
 
@@ -28,7 +28,7 @@ def case_a_restored_worker_runs_no_key_again_after_every_disk_was_replaced_in_it
         for index in range(3):
             empty_node(rig, index)
             time.sleep(3)
-            until(lambda: all(may_lose_a_disk(rig, each) for each in range(3)), "the next disk can go", 60)
+            until(lambda: all(is_all_clear(rig, each) for each in range(3)), "the next disk can go", 60)
         shutil.rmtree(folder)
         subprocess.run(["cp", "-a", rig.dir / "backup", folder], check=True)
         rig.start_worker("w")

@@ -13,9 +13,7 @@ def repaired(rig):
         len(mirrors) == 3
         and all(m["state"] == "answering" and m["lag"] == 0 for m in mirrors)
         and not worker["short_of_copies"]
-        and all(
-            said("relay", "status", "--dir", rig.dir / f"relay{n}").get("may_lose_a_disk") for n in range(3)
-        )
+        and all(said("relay", "status", "--dir", rig.dir / f"relay{n}").get("all_clear") for n in range(3))
     )
 
 

@@ -28,7 +28,7 @@ def first_node_on_a_device():
 
 def stays_clear(rig, meanwhile=lambda: time.sleep(0.2)):
     end = time.monotonic() + TIME_TO_NOTICE
-    while status(rig, 2)["may_lose_a_disk"]:
+    while status(rig, 2)["all_clear"]:
         if time.monotonic() > end:
             return True
         meanwhile()

@@ -26,7 +26,7 @@ class Growing(Rig):
             return opener.open(f"http://127.0.0.1:{self.ports[index]}{path}", timeout=2).read().decode()
 
     def await_go_ahead(self, meanwhile):
-        """Every node's /healthz/disks, and the lab's `worker status`."""
+        """Every node's /healthz/copies, and the lab's `worker status`."""
 
         def is_clear():
             status = self.job("worker", "status", "--dir", self.folders["w"])
@@ -34,7 +34,7 @@ class Growing(Rig):
             is_level = all(
                 it["state"] == "answering" and not it["lag"] for it in mirrors if it["role"] != "former"
             )
-            nodes_agree = all(self.get(it, "/healthz/disks") for it in self.active)
+            nodes_agree = all(self.get(it, "/healthz/copies") for it in self.active)
             return nodes_agree and is_level and not status["short_of_copies"]
 
         await_or_ask(lambda: is_clear() and not time.sleep(2) and is_clear(), meanwhile)
@@ -84,13 +84,13 @@ def case_the_only_node_is_retired():
         rig.active.append(1), rig.start_relay(1)
         CONTROL or rig.cli("relay", "drain", "--dir", rig.dir / "relay0")
         time.sleep(3)
-        need(not rig.get(0, "/healthz/disks"), "set-up: the left job should hold the node back")
+        need(not rig.get(0, "/healthz/copies"), "set-up: the left job should hold the node back")
         start(rig)  # The host asks the lab to switch it on.
         if not CONTROL:
             until(
                 lambda: re.search("^sealrun_mirror_workers 0", rig.get(0, "/metrics"), re.M), "the drain", 150
             )
-            await_or_ask(lambda: rig.get(0, "/healthz/disks"), free_the_line)
+            await_or_ask(lambda: rig.get(0, "/healthz/copies"), free_the_line)
             rig.kill("relay0"), rig.active.remove(0)
             forget = ("relay", "forget", "--dir", rig.dir / "relay1", rig.urls[0])
             until(lambda: rig.cli(*forget, ok=False).returncode == 0, "the node to be forgotten")

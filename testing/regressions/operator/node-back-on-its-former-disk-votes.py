@@ -13,7 +13,7 @@ def is_level(rig, folders):
         return [(row["role"], row["state"], row["lag"]) for row in rows] == [("member", "answering", 0)] * 3
 
     node = lambda it: json.loads(rig.cli("relay", "status", "--dir", rig.dir / it, "--json").stdout)[
-        "may_lose_a_disk"
+        "all_clear"
     ]
     return all(map(worker, ("first", "second"))) and all(map(node, folders))
 

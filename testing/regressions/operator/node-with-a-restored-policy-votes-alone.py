@@ -16,7 +16,7 @@ def is_level(rig):
 
     node = lambda index: json.loads(
         rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout
-    )["may_lose_a_disk"]
+    )["all_clear"]
     return all(map(worker, ("first", "second"))) and all(map(node, range(3)))
 
 

@@ -19,7 +19,7 @@ def is_level_on(rig, own):
 
 def next_disk_can_go(rig, index):
     return json.loads(rig.cli("relay", "status", "--dir", rig.dir / f"relay{index}", "--json").stdout)[
-        "may_lose_a_disk"
+        "all_clear"
     ]
 
 

@@ -37,9 +37,7 @@ def story(first, retired):
             if not CONTROL:
                 rig.cli("relay", "drain", "--dir", rig.dir / f"relay{old}")
                 time.sleep(12)
-                may_stop = lambda: rig.job("relay", "status", "--dir", rig.dir / f"relay{old}")[
-                    "may_lose_a_disk"
-                ]
+                may_stop = lambda: rig.job("relay", "status", "--dir", rig.dir / f"relay{old}")["all_clear"]
                 if not may_stop() and "w" not in rig.processes:
                     start(rig)  # The host asks the lab to switch it on.
                     until(lambda: rig.starts()["FC1"], "the left job")

@@ -13,7 +13,7 @@ def verdict(rig, node=0):
 
 def comes(rig, seconds):
     with contextlib.suppress(SystemExit):
-        until(lambda: any(verdict(rig, node)["may_lose_a_disk"] for node in range(3)), "", seconds)
+        until(lambda: any(verdict(rig, node)["all_clear"] for node in range(3)), "", seconds)
         return True
 
 

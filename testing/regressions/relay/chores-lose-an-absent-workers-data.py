@@ -50,7 +50,7 @@ def check_that_nothing_is_lost(rig):
 def replace_disks(rig, nodes):
     last = nodes[0]
     for node in nodes:
-        get_the_all_clear(rig, lambda: any(status(rig, it)["may_lose_a_disk"] for it in range(3)), last)
+        get_the_all_clear(rig, lambda: any(status(rig, it)["all_clear"] for it in range(3)), last)
         empty_node(rig, last := node)
     time.sleep(5)
 
@@ -81,7 +81,7 @@ def case_three_new_nodes_replace_the_old_ones():
         for node in range(3):
             drain = ("relay", "drain", "--dir", rig.dir / f"relay{node}")
             rig.cli(*drain)
-            runs += get_the_all_clear(rig, lambda node=node: status(rig, node)["may_lose_a_disk"], node)
+            runs += get_the_all_clear(rig, lambda node=node: status(rig, node)["all_clear"], node)
             need(runs, "a node that still holds the journal says that it can go")
             rig.cli(*drain, "--wait", "10s")
             rig.kill(f"relay{node}")

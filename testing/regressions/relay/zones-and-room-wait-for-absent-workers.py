@@ -20,7 +20,7 @@ def case_mirrors_move_data_off_a_full_disk_and_into_new_zones():
         rig.ports, rig.urls, names = ports, urls[:4], rig.add_workers(3)
         each(lambda w: rig.cli("run", w, "spend", f"tag={w}", f"bytes={RESULT}", "--key", "a"), names)
         used = lambda: shutil.disk_usage(rig.mounts[0]).used
-        until(lambda: used() > 3 * RESULT and get(rig, 0, "/healthz/disks"), "every copy", 120)
+        until(lambda: used() > 3 * RESULT and get(rig, 0, "/healthz/copies"), "every copy", 120)
         each(lambda w: rig.cli("worker", "stop", "--dir", rig.folders[w], "--wait"), names)
         subprocess.run(["fallocate", "-l", str(FILLER), rig.mounts[0] / "filler"], check=True)
         rig.start_relay(3)
@@ -31,7 +31,7 @@ def case_mirrors_move_data_off_a_full_disk_and_into_new_zones():
         until(lambda: has_all(4) and has_all(5), "each journal to reach both new zones", 240)
         in_first_zone = lambda: sum(shutil.disk_usage(disk).used // RESULT for disk in rig.mounts[:4])
         until(lambda: in_first_zone() <= FILLER // RESULT + 3, "the first zone to drop its extra copies", 240)
-        until(lambda: all(get(rig, index, "/healthz/disks") for index in range(6)), "the all-clear", 120)
+        until(lambda: all(get(rig, index, "/healthz/copies") for index in range(6)), "the all-clear", 120)
         for index in range(4):
             rig.kill(f"relay{index}")
         each(lambda w: rig.cli("fetch", f"{w}/a", "--out", f"out-{w}", "--wait", "60s"), names)

@@ -1,6 +1,7 @@
 //! The HTTP front: TLS, the WebSocket upgrade, `/healthz`, `/readyz` and `/metrics`.
 
 use super::{Shared, greet, lock, metrics};
+use crate::disks::Verdict;
 use hyper::{
     Request, Response, StatusCode,
     body::Incoming,
@@ -117,7 +118,8 @@ async fn respond(
     }
     match request.uri().path() {
         "/healthz" => text(StatusCode::OK, "ok\n"),
-        "/healthz/disks" => disks(shared, request, looks_local).await,
+        "/healthz/copies" => disks(shared, request, looks_local, Verdict::is_clear).await,
+        "/healthz/disks" => disks(shared, request, looks_local, Verdict::lets_this_disk_go).await,
         "/readyz/quorum" if !shared.hub.with(|router, now| router.has_quorum(now)) => {
             text(StatusCode::SERVICE_UNAVAILABLE, "it does not hear a majority of the nodes\n")
         }
@@ -139,10 +141,11 @@ async fn disks(
     shared: &Shared,
     request: &Request<Incoming>,
     looks_local: bool,
+    is_enough: fn(&Verdict) -> bool,
 ) -> Response<String> {
     let Some(is_host) = is_from_host(shared, request, looks_local) else { return wrong_token() };
     let verdict = shared.fresh_verdict().await;
-    let status = if verdict.is_clear() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let status = if is_enough(&verdict) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     text(status, &(if is_host { verdict.details() } else { verdict.summary() } + "\n"))
 }
 

@@ -74,10 +74,11 @@ fn register_router(shared: &Shared, verdict: &Verdict, registry: &mut Registry) 
         ("directory_keys", "Public keys in the directory", levels.keys),
         ("draining", "1 while the node is being drained", levels.draining.into()),
         ("busy", "1 while the node asks its parties for patience", levels.busy.into()),
+        ("all_clear", "1 with the all-clear, which a reboot needs", verdict.is_clear().into()),
         (
             "may_lose_a_disk",
-            "1 with the all-clear, which a reboot needs",
-            verdict.is_clear().into(),
+            "1 once this node has been ejected or drained",
+            verdict.lets_this_disk_go().into(),
         ),
         ("short_workers", "Workers whose data is short of copies", verdict.short.len()),
         (

@@ -112,11 +112,17 @@ async fn the_host_is_told_when_the_next_disk_can_go() {
         let dir = first.dir.path().to_owned();
         sealrun_storage::on_thread(move || sealrun_relay::node::ask_for_verdict(&dir))
     };
+    until_shown(&first, "/healthz/copies", "200 OK").await;
+    until_shown(&first, "/metrics", "sealrun_relay_all_clear 1").await;
+    assert!(status().await.is_clear());
+    until_shown(&first, "/healthz/disks", "503").await;
+    until_shown(&first, "/metrics", "sealrun_relay_may_lose_a_disk 0").await;
+    admin(&first.dir, "eject --wait 60s").await.unwrap();
     until_shown(&first, "/healthz/disks", "200 OK").await;
     until_shown(&first, "/metrics", "sealrun_relay_may_lose_a_disk 1").await;
-    assert!(status().await.is_clear());
 
     drop(third);
+    until_shown(&first, "/healthz/copies", "503").await;
     until_shown(&first, "/healthz/disks", "503").await;
     assert!(!status().await.is_clear());
     let new = Relay::start(&[first.url()]).await;

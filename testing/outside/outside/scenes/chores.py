@@ -37,7 +37,7 @@ class Host:
     def await_all_clear(self) -> None:
         def is_clear(relay: Daemon) -> bool:
             said = Person(self.rig.owner()).call("relay", "status", f"--dir={relay.folder}")
-            return bool(said.get("may_lose_a_disk"))
+            return bool(said.get("all_clear"))
 
         until("the all-clear", lambda: all(map(is_clear, self.rig.relays)))
 

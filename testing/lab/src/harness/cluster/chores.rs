@@ -65,7 +65,7 @@ impl Cluster {
             sleep_ms(ASK_EVERY_MS).await;
             let said = self.command(&["relay", "status", "--json"], &self.nodes[index].daemon.dir);
             let said: Value = serde_json::from_slice(&said.await?)?;
-            ensure!(said["may_lose_a_disk"] == true, "{said}");
+            ensure!(said["all_clear"] == true, "{said}");
             Ok(true)
         };
         until(&format!("node {index} gives the all-clear"), is_clear).await
