@@ -11,5 +11,6 @@
 latest of their deadlines is within 14 days.
 
 **Cost.** A request whose cancel was put off can run once its deadline is near, unless the cancel is repeated then. Its user was never told that it is cancelled.
+A cancel by key that is put off still stops the job that has its key, since its user may have been told that it is left.
 
 **Tests.** `a_user_has_a_quota_of_cancels_with_far_deadlines`, and [a script](../../testing/regressions/core/cancels-with-far-deadlines-stay-in-the-journal.py).

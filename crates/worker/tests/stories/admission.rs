@@ -4,6 +4,7 @@ use crate::bench::*;
 use sealrun_protocol::{
     Epoch,
     job::{Reason, Request, State, Verdict},
+    left::Wish,
     message::{ClientMessage, Wait, WorkerMessage},
 };
 use sealrun_worker::{Command, Config};
@@ -249,6 +250,30 @@ fn a_user_has_a_quota_of_cancels_with_far_deadlines() {
     assert!(is_put_off(&mut bench, true));
     bench.pass(DAY * 80);
     assert!(!is_put_off(&mut bench, true));
+}
+
+#[test]
+fn no_job_outruns_a_left_cancel_that_is_over_its_users_quota() {
+    let mut bench = Bench::new();
+    let far = |request: &mut Request| request.deadline_ms += 100 * DAY.as_millis() as u64;
+    let cancels = (0..512).map(|_| ClientMessage::Cancel(bench.request(OWNER, "echo", far)));
+    let cancels = Vec::from_iter(cancels);
+    bench.ask_all(OWNER, cancels);
+    bench.command(Command::Pause { task: None });
+    let [queued, later] = ["A", "B"].map(|key| bench.keyed("echo", key));
+    let queued = bench.submit(OWNER, &queued);
+    let cancels = ["A", "B"].map(|key| {
+        Wish::Cancel(bench.request(OWNER, "", |it| {
+            far(it);
+            it.key = Some(key.into());
+        }))
+    });
+    bench.leave(OWNER, cancels.into());
+    bench.pass(Duration::from_secs(60));
+    bench.command(Command::Resume { pause: None, task: None });
+    let later = bench.submit(OWNER, &later);
+    assert_eq!((bench.runs(queued), bench.runs(later)), (0, 0));
+    assert_eq!([queued, later].map(|job| bench.ending(job)), [(State::Cancelled, Some(false)); 2]);
 }
 
 #[test]
