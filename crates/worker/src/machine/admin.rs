@@ -259,6 +259,10 @@ impl<D: Disk> Worker<D> {
                     None => Ok(json!({ "pauses": self.pauses() })),
                 }
             }
+            Command::ConfirmTime if self.has_old_clocks() => Err(format!(
+                "there is nothing to confirm yet: the worker waits for {}",
+                super::time::UNHEARD
+            )),
             Command::ConfirmTime => Ok(json!({ "counted_ms": self.confirm_time()? })),
             Command::Cancel { job: prefix } => self.cancel_by_prefix(&prefix)?,
             _ => Err("that command does not take --replace".into()),

@@ -363,3 +363,19 @@ fn a_job_that_may_have_come_late_stays_held_until_it_is_released_or_a_week_has_p
     }
     Ok(())
 }
+
+/// The mirrors' clocks from before a suspend lack it, and their next answers would add it again.
+#[test]
+fn time_that_is_confirmed_before_the_mirrors_are_heard_does_not_count_twice() -> Told {
+    let mut story = on_three_nodes()?;
+    mirrors(3).into_iter().for_each(|who| story.world.switch_off(who));
+    story.world.run_for(10 * SECOND)?;
+    story.world.everyone().into_iter().for_each(|who| story.world[who].skew_ms += 500 * HOUR_MS);
+    story.world.run_for(60 * SECOND)?;
+    story.world.command(0, Command::ConfirmTime);
+    mirrors(3).into_iter().for_each(|who| story.world.switch_on(who));
+    story.world.run_for(90 * SECOND)?;
+    let clock = story.world.status(0).map(|it| (it.clock_offset_ms / 60_000, it.disputed_ms));
+    assert_eq!(clock, Some((0, 0)));
+    story.runs_a_job_at_once()
+}
