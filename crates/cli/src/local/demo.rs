@@ -76,6 +76,10 @@ impl Demo {
         sealrun_worker::stop(&disk, RunningTasks::Kill).await?;
         std::fs::remove_dir_all(&disk)?;
         std::fs::rename(&backup, &disk)?;
+        self.say(
+            "   It must hear all three nodes before it trusts that backup, so start node 1 again.",
+        )?;
+        self.cluster.relays[0].start()?;
         self.cluster.workers[0].start()?;
         self.say("   Replay the original request, then ask again from the second laptop.")?;
         let client = Client::open(&home).await?;
