@@ -214,11 +214,15 @@ fn a_worker_rolled_back_under_a_wrong_clock_takes_new_jobs() -> Result<(), Viola
                 story.world.run_for(Duration::from_secs(1))?;
             }
             // The second waits in an open batch for the first one's commit, while a week passes.
-            for command in
-                [Command::Pause { task: None }, Command::Resume { pause: None, task: None }]
-            {
-                story.world.command(0, command);
+            let last_seq = |story: &Story| story.world.status(0).map(|it| it.journal.last_seq);
+            let before = last_seq(&story);
+            story.world.command(0, Command::Pause { task: None });
+            while last_seq(&story) == before {
+                story.world.run_through_event_at(WORKER)?;
             }
+            let before = last_seq(&story);
+            story.world.command(0, Command::Resume { pause: None, task: None });
+            assert_eq!(last_seq(&story), before, "its batch is still open");
             story.world.leap(8 * DAY);
             for _ in 0..events {
                 story.world.run_through_event_at(WORKER)?;
