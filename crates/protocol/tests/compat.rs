@@ -129,7 +129,7 @@ fn a_policy_with_an_unknown_rule_admits_nobody() {
 #[test]
 fn signatures_of_unknown_fields_fit_and_are_passed_on() {
     let signer = Identity::from_seed(Secret([1; 32]));
-    let word = (WORKER, Hash::default(), [0], (1, 2), [[WORKER]], NULL, NULL, "a hint");
+    let word = (WORKER, Hash::default(), [0], (1, 2), [[WORKER]], NULL, NULL, NULL, "a hint");
     let signature = signer.sign(Label::Left, &codec::encode(&word));
     assert!(read::<left::SignedWord>((word, signer.public(), signature)).is_genuine());
 
