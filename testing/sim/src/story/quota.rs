@@ -11,7 +11,11 @@ use crate::{
 };
 use sealrun_client::core::Draft;
 use sealrun_protocol::{
-    JobId, Secret, blob::Shape, job::Payload, limits::PIECE_BYTES, message::ClientMessage,
+    JobId, Secret,
+    blob::Shape,
+    job::{Payload, State},
+    limits::PIECE_BYTES,
+    message::ClientMessage,
 };
 use sealrun_transfer::piece_file::SLOT_BYTES;
 use sealrun_worker::Command;
@@ -178,6 +182,11 @@ impl Lab {
         let (mut open, mut since, mut busy_at) = (usize::MAX, Duration::ZERO, Duration::ZERO);
         loop {
             let world = &mut self.story.world;
+            // A reagent whose run was lost in the storm waits for the owner.
+            let mut outcomes = jobs.iter().filter_map(|&job| world.checker.outcome(job));
+            if outcomes.any(|it| it.state == State::Interrupted) {
+                world.end_a_pause(0);
+            }
             world.run_for(LOOK_EVERY)?;
             let Some(book) = world.clients[0].book() else { continue };
             match jobs.iter().filter(|&&job| book.is_open(job)).count() {
