@@ -1,5 +1,6 @@
 """Steps that several files of cases share."""
 
+import rig as harness
 from rig import *
 
 QC = shell_task("qc", "head -c 90000 /dev/urandom > qc.bin")
@@ -56,6 +57,18 @@ def stop(rig):
     worker = rig.processes.pop("w")
     worker.terminate()
     worker.wait()
+
+
+def spend_and_upgrade(rig, key):
+    """Makes worker w with 0.5.0, which takes keys that are now refused, and runs the reagent `a` there."""
+    harness.BINARY = Path(os.environ["SEALRUN_050"])
+    try:
+        rig.add_worker("w", rig.add_user())
+        rig.cli("run", "w", "reagent", "tag=a", "--key", key)
+        stop(rig)
+    finally:
+        harness.BINARY = BINARY
+    start(rig)
 
 
 def kill_with_shims(rig):

@@ -2,6 +2,9 @@
 
 from steps import *
 
+if not os.environ.get("SEALRUN_050"):
+    sys.exit(77)
+
 MISSING = "" if os.environ.get("CONTROL") else "NA"
 
 
@@ -20,14 +23,17 @@ def case_a_key_that_is_made_from_cells():
         flags = ["--worker", "w", "--task", "reagent", "--key"]
         for cell in MISSING, "FC2":
             rig.cli("batch", rig.sheet(["tag,cell", f"a,{cell}"]), *flags, "r7-{cell}", ok=False)
-        rig.cli("batch", rig.sheet(["tag,segment", "flu,NA"]), *flags, "{tag}-{segment}")
+        # Influenza has a segment NA. At a key's end, it cannot be told from a cell that R found empty.
+        flu = rig.sheet(["tag,segment", "flu,NA"])
+        said = rig.cli("batch", flu, *flags, "{tag}-{segment}", ok=False).stderr
+        need("no job was sent" in said and "missing value" in said, f"flu-NA got {said!r}")
+        rig.cli("batch", flu, *flags, "{segment}-{tag}")
         need(rig.starts() == {"a": 1, "flu": 1}, f"the starts are {dict(rig.starts())}")
 
 
 def case_a_row_that_has_run_under_that_key_keeps_its_job():
     with Rig() as rig:
-        rig.add_worker("w", rig.add_user())
-        rig.cli("run", "w", "reagent", "tag=a", "--key", "NA")
+        spend_and_upgrade(rig, "NA")
         rig.cli("batch", rig.sheet(["worker,task,key,tag", "w,reagent,NA,a"]))
         need(rig.starts() == {"a": 1}, f"the starts are {dict(rig.starts())}")
 

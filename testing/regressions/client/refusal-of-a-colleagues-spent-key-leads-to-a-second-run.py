@@ -3,14 +3,16 @@ answer says. CONTROL=1: Alice repeats it herself."""
 
 from steps import *
 
+if not os.environ.get("SEALRUN_050"):
+    sys.exit(77)
+
 USER = "alice" if os.environ.get("CONTROL") == "1" else "bob"
 
 
 def check(key, mended):
     with Rig() as rig:
-        rig.add_worker("w", rig.add_user())
+        spend_and_upgrade(rig, key)
         rig.add_colleague("bob")
-        rig.cli("run", "w", "reagent", "tag=a", "--key", key)  # As 0.3.0's `batch` did.
         send = lambda key: rig.cli(
             "batch", rig.sheet(["worker,task,key,tag", f"w,reagent,{key},a"]), user=USER, ok=False
         )
