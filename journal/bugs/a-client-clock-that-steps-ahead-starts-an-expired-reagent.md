@@ -13,10 +13,17 @@ clocks. Across a reboot, and on systems that do not tell their time since boot, 
 **What was weighed.** Going by the mirrors alone would let the relay stretch any deadline. As it is, they can only choose between the two ages that
 the client's own clocks allow. Mirrors that are slow can make a request expire early, which spends no key.
 
-**Cost.** One round trip when the worker is off and the card's age is in doubt. A paused virtual machine that cannot reach the mirrors dates its
-request early by the length of the pause.
+**What failed.** At first the step was also taken off when no mirror had been heard. So a machine that woke from a pause with no link made
+requests that had expired already, and its warning that a result will soon be dropped was late by the step. Leaving the step in would start expired jobs again. So the client now waits for the worker or the mirrors, and makes no request if neither
+answers. Warnings go by the later of the two times. The mirrors are asked again after each step, and are ignored if their clocks are behind the card.
+
+The missing link was a wrong guess for the 9 fresh jobs that `sealrun-lab replay --days 24 --jobs 20` refused as expired. They had a fresh card, but the
+outbox then read an older one over it, before they were signed. A saved card now never replaces a later one that the process has heard itself.
+
+**Cost.** One round trip when the worker is off and the card's age is in doubt. After a step or a pause of over 5 minutes, a machine that reaches
+neither the worker nor most of its mirrors cannot save a new request for it (`unreachable`).
 
 **Still open.** If no mirror can be reached, a step across a reboot is not seen.
 
 **Test.** `testing/regressions/client/a-client-clock-that-steps-ahead-starts-an-expired-reagent.py`, and the story
-`a_step_of_a_clients_clock_stretches_no_left_request`.
+`a_step_of_a_clients_clock_stretches_no_left_request`. The simulator has no time since boot, so `crates/client/tests/core/clocks.rs` covers that.

@@ -81,8 +81,9 @@ impl Book {
             Record::NameDate(name, wall_ms) => drop(self.name_dates.insert(name, wall_ms)),
             Record::Card(address, card, seen_ms, boot) => {
                 if let Some(pinned) = self.workers.get_mut(&address) {
+                    // A new segment repeats the card.
+                    pinned.reading.take_if(|_| seen_ms != pinned.seen_ms);
                     (pinned.card, pinned.seen_ms, pinned.boot) = (Some(card), seen_ms, boot);
-                    pinned.reading = None;
                     pinned.listed.clear();
                 }
             }

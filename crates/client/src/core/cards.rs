@@ -3,7 +3,7 @@
 //! The tasks say which parameters are files, so nothing is signed on a guess. The saved ones serve
 //! only if the worker cannot be reached, and only for the tasks that they describe.
 
-use super::{ABSENT_GAP, Core, QueryId};
+use super::{ABSENT_GAP, Core, QueryId, Record};
 use sealrun_protocol::{Address, Identity, Now, message::ClientMessage};
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,8 +62,9 @@ impl Core {
             return CardChoice::Fresh;
         }
         let is_over = now.tick >= ends_at;
+        let is_away = self.is_out_of_reach(need, now);
         let choice = match is_described {
-            true if is_over || self.is_out_of_reach(need, now) => CardChoice::Saved,
+            true if is_over || (is_away && !self.book.doubts_age(worker)) => CardChoice::Saved,
             false if is_over => CardChoice::Neither,
             _ => CardChoice::Wait(ends_at),
         };
@@ -81,7 +82,7 @@ impl Core {
             let open = Some((self.query(worker, ClientMessage::Tasks), now.tick));
             self.peers.entry(worker).and_modify(|peer| peer.refresh.open = open);
         }
-        let clocks = (choice == CardChoice::Saved).then(|| self.await_clocks(worker, now));
+        let clocks = (is_described && (is_over || is_away)).then(|| self.await_clocks(worker, now));
         clocks.flatten().map_or(choice, CardChoice::Wait)
     }
 
@@ -104,9 +105,19 @@ impl Core {
         self.book.worker(worker).is_some_and(|pinned| pinned.task(task).is_some())
     }
 
-    /// What another process has saved may be older than what the worker told this one.
-    pub(super) fn has_own_tasks(&self, worker: Address) -> bool {
-        self.peers.get(&worker).is_some_and(|peer| peer.refresh.answered.is_some())
+    /// What another process has saved, or a new segment repeats, may be older than what the worker told this one.
+    pub(super) fn has_heard_later(&self, record: &Record) -> bool {
+        match record {
+            Record::Tasks(worker, _) => {
+                self.peers.get(worker).is_some_and(|peer| peer.refresh.answered.is_some())
+            }
+            Record::Card(worker, saved, ..) => {
+                let own = self.book.worker(*worker).and_then(|pinned| pinned.card.as_ref());
+                self.peers.get(worker).is_some_and(|peer| peer.card.is_some())
+                    && own.is_some_and(|own| saved.time_ms < own.time_ms)
+            }
+            _ => false,
+        }
     }
 
     fn describes(&self, need: &CardNeed) -> bool {

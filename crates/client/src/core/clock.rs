@@ -3,6 +3,7 @@
 //! A step forward would pass for time gone by, and so stretch the deadline of a request that is made
 //! while its worker is off. The time since boot shows such a step, and it is taken off. But a virtual
 //! machine that was paused shows one too, so what most of the worker's mirrors have seen pass stays.
+//! Until they or the worker have been heard, either guess could be wrong, and no request is dated.
 //! Across a reboot only they can show a step. They can never make a card older than this clock does.
 
 use super::{
@@ -55,20 +56,36 @@ impl Book {
         self.boot_clock?()
     }
 
-    /// When the card came, by this machine's clock as that is set now.
+    /// When the card came, by this machine's clock as that is set now. In doubt, the earlier time.
     pub(super) fn seen_ms(&self, pinned: &Pinned) -> u64 {
-        let by_mirrors = pinned.reading.zip(pinned.card.as_ref()).map(|(reading, card)| {
-            let own_ms = reading.own_ms + self.step_since(reading.boot).unwrap_or(0);
-            own_ms.saturating_sub(reading.mirrors_ms.saturating_sub(card.time_ms))
+        self.seen_between(pinned)[0]
+    }
+
+    /// Whether the clock has stepped since the card came, and nobody has said if that time passed.
+    pub(super) fn doubts_age(&self, worker: Address) -> bool {
+        self.worker(worker).map(|it| self.seen_between(it)).is_some_and(|[from, to]| from < to)
+    }
+
+    fn seen_between(&self, pinned: &Pinned) -> [u64; 2] {
+        let by_mirrors = self.reading(pinned).zip(pinned.card.as_ref()).and_then(|(it, card)| {
+            // Mirrors whose clocks have not reached the card's time cannot tell its age.
+            (it.mirrors_ms.saturating_add(MAX_SKEW_MS) >= card.time_ms).then_some(())?;
+            let own_ms = it.own_ms + self.step_since(it.boot).unwrap_or(0);
+            Some(own_ms.saturating_sub(it.mirrors_ms.saturating_sub(card.time_ms)))
         });
         let Some(step_ms) = self.step_since(pinned.boot) else {
-            return pinned.seen_ms.max(by_mirrors.unwrap_or(0).saturating_sub(MAX_SKEW_MS));
+            return [pinned.seen_ms.max(by_mirrors.unwrap_or(0).saturating_sub(MAX_SKEW_MS)); 2];
         };
         // Whatever the mirrors say, a clock that was behind the worker's has only been put right.
         let behind_ms = pinned.clock_offset_ms().unwrap_or(0).max(0) as u64;
         let [least, most] =
             [step_ms.min(behind_ms + MAX_SKEW_MS), step_ms].map(|ms| pinned.seen_ms + ms);
-        by_mirrors.unwrap_or(most).clamp(least, most)
+        by_mirrors.map_or([least, most], |ms| [ms.clamp(least, most); 2])
+    }
+
+    /// One from before a step says nothing about that step.
+    fn reading(&self, pinned: &Pinned) -> Option<Reading> {
+        pinned.reading.filter(|it| self.step_since(it.boot).is_none_or(|ms| ms <= MAX_SKEW_MS))
     }
 
     /// How far the clock has stepped ahead since then. `None` unless that was in this boot.
@@ -88,13 +105,13 @@ impl Core {
         (self.book.step_since(pinned.boot).unwrap_or(age_ms) > MAX_SKEW_MS).then_some(())?;
         let is_recent = |at: &Duration| now.tick < *at + REST;
         let hearing = &mut self.peers.get_mut(&worker)?.hearing;
-        if hearing.heard_at.filter(is_recent).is_some() {
+        if hearing.heard_at.filter(is_recent).and(self.book.reading(pinned)).is_some() {
             return None;
         }
         let asked_at = hearing.asked_at.filter(is_recent);
         let until = *hearing.asked_at.insert(asked_at.unwrap_or(now.tick)) + PATIENCE;
         if asked_at.is_none() {
-            self.locate_mirrors(worker, now);
+            self.locate_mirrors_afresh(worker, now);
         }
         (now.tick < until).then_some(until)
     }
@@ -111,7 +128,7 @@ impl Core {
         let (mirrors_ms, boot) = (now.wall_ms.saturating_add_signed(lead_ms), self.book.boot());
         self.book.worker_mut(worker)?.reading =
             Some(Reading { mirrors_ms, own_ms: now.wall_ms, boot });
-        self.peers.get_mut(&worker)?.hearing.heard_at = Some(now.tick);
+        self.peers.get_mut(&worker)?.hearing = Hearing { asked_at: None, heard_at: Some(now.tick) };
         self.searches_ended += 1;
         Some(())
     }

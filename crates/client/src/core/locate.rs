@@ -45,6 +45,12 @@ impl Core {
         self.ask_for_members(worker, self.book.mirrors_of(worker), now);
     }
 
+    /// Asks even if the members were just found.
+    pub(super) fn locate_mirrors_afresh(&mut self, worker: Address, now: Now) {
+        self.peers.entry(worker).and_modify(|peer| peer.locator.rest_until = now.tick);
+        self.locate_mirrors(worker, now);
+    }
+
     pub fn is_locating(&self, worker: Address) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.locator.give_up_at.is_some())
     }

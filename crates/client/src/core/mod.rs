@@ -202,7 +202,7 @@ impl Core {
 
     /// Takes in a record that is saved, by this process or another.
     pub fn apply(&mut self, record: Record) {
-        if matches!(record, Record::Tasks(worker, _) if self.has_own_tasks(worker)) {
+        if self.has_heard_later(&record) {
             return;
         }
         let Record::Job(job, fact) = &record else { return self.learn(record) };

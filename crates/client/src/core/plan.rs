@@ -59,6 +59,13 @@ pub struct Plan {
 pub enum PlanError {
     #[error("this worker has never been reached from here, so no request can be made for it yet")]
     NoCard,
+    #[error(
+        "this machine's clock has jumped ahead, or the machine was paused, since it last reached \
+         this worker. Neither the worker nor its mirrors can tell the time now, so the request would \
+         have no sure deadline, and was not made. Try again once the worker or most of its \
+         mirrors can be reached"
+    )]
+    ClockStepped,
     #[error("this worker does not allow you to run anything; ask its owner for an invitation")]
     NotAllowed,
     #[error(
@@ -135,7 +142,7 @@ impl PlanError {
     /// See [`crate::Error::code`].
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NoCard | Self::Unanswered(_) => "unreachable",
+            Self::NoCard | Self::ClockStepped | Self::Unanswered(_) => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
             Self::AlreadyOpen(_) | Self::JustAnswered => "already_open",
             Self::Cancelling(_) => "withdrawn",
@@ -557,6 +564,9 @@ impl Core {
         }
         let pinned = self.book.worker(request.worker).ok_or(PlanError::NoCard)?;
         let card = pinned.card.as_ref().ok_or(PlanError::NoCard)?;
+        if self.book.doubts_age(request.worker) {
+            return Err(PlanError::ClockStepped);
+        }
         // The card was written before it came, so its delay errs towards early expiry.
         let age_ms = now.wall_ms.saturating_sub(self.book.seen_ms(pinned));
         let worker_now = card.time_ms.saturating_add(age_ms);

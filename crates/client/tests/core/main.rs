@@ -1,6 +1,7 @@
 //! The client's core against a scripted worker, in virtual time.
 
 mod backlog;
+mod clocks;
 mod delivery;
 mod intents;
 mod keys;

@@ -3,7 +3,8 @@
 use sealrun_client::core::{Core, Draft, Event, Observer, Record};
 use sealrun_client::{Job, PlanError};
 use sealrun_protocol::{
-    Envelope, Epoch, GrantId, Identity, JobId, Label, Now, Rng, SessionId, attachment, codec,
+    Address, Envelope, Epoch, GrantId, Identity, JobId, Label, Now, Rng, SessionId, attachment,
+    codec,
     job::{Action, Outcome, Request, State, Statement, Verdict},
     message::{Card, ClientMessage, TaskInfo, Wait, WorkerMessage},
     route::{Delivery, LinkCommand, LinkEvent, Route},
@@ -32,6 +33,7 @@ pub struct Pair {
     pub ends_at_once: bool,
     pub clock_ahead_ms: u64,
     pub epoch: Epoch,
+    pub mirrors: Vec<Address>,
     /// How many calls have reached the worker.
     pub calls: usize,
     worker: Arc<Identity>,
@@ -66,6 +68,7 @@ impl Pair {
             ends_at_once: false,
             clock_ahead_ms: 17 * 60_000,
             epoch: Epoch::default(),
+            mirrors: Vec::new(),
             calls: 0,
             sessions: Responder::new(worker.clone(), 8),
             worker,
@@ -222,7 +225,7 @@ impl Pair {
             ClientMessage::Card(number) => {
                 let (time_ms, grant) =
                     (self.now.wall_ms + self.clock_ahead_ms, Some(GrantId([1; 16])));
-                let (epoch, mirrors) = (self.epoch, Vec::new());
+                let (epoch, mirrors) = (self.epoch, self.mirrors.clone());
                 let card = Card {
                     epoch,
                     time_ms,
