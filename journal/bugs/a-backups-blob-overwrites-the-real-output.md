@@ -14,6 +14,9 @@ pieces can arrive from the mirrors after the opening.
 
 At first any zero in the folder passed for a hole, so the backup was still written over zeros that the task had written. Now only a true hole does.
 
+**Still open.** A hole that the task itself made after the backup is filled with the backup's bytes, as
+`testing/regressions/results/a-backups-blob-fills-the-holes-that-a-task-made.py` shows.
+
 **Cost.** After a restart in the upload of an `interrupted` result, the part that was sealed is read once more.
 
 **Tests.** `testing/regressions/results/a-backups-blob-overwrites-the-real-output.py`, `a_trusted_folder_gets_back_what_it_released_and_keeps_its_other_data`,

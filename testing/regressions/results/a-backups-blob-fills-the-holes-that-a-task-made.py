@@ -1,0 +1,11 @@
+"""A run punches out what it has written. A backup from before that stands in for the worker's disk for a moment, and the
+real disk then returns. CONTROL=1 never starts the backup."""
+
+from aftermath import *
+
+
+def case_holes_over_data():
+    keeps_what_the_run_wrote(fill("urandom"), "fallocate --punch-hole --length 64M data.bin")
+
+
+main(globals())
