@@ -187,7 +187,7 @@ keeper is a shim.
 
 | Entry | What it covers |
 |---|---|
-| Reviews of the last fixes: [1](review-of-the-twenty-fixes-1.md), [2](review-of-the-twenty-fixes-2.md), [3](review-of-the-twenty-fixes-3.md), [4](review-of-the-twenty-fixes-4.md) | What models that wrote none of them found, and their verdicts on changed tests. |
+| Reviews of the last fixes: [1](review-of-the-twenty-fixes-1.md), [2](review-of-the-twenty-fixes-2.md), [3](review-of-the-twenty-fixes-3.md), [4](review-of-the-twenty-fixes-4.md), [5](review-of-the-twenty-fixes-5.md) | What models that wrote none of them found, and their verdicts on changed tests. |
 | [The simulator](simulator-findings.md) | Faults in elections, changes of members, repairs and the outbox. |
 | [The simulator's reach](simulator-reach.md) | How it came to run links, the outbox, sheets and real files, what that found, and what it leaves out. |
 | [The model of handovers](handover-model.md) | How their rules were checked. |

@@ -56,7 +56,7 @@ dispute saved the mirrors' leads without noting that they had gone back. Their c
 - **A clock that steps ahead by more than a request's lifetime, and stays there, holds new requests.** 0.5.0 ran them, and spoilt older ones. The same goes for a
   paused virtual machine with no time service, which 0.5.0 moved on after 30 s. `worker status`, the log and an alert name the clock and the command.
 - A request that is made during a dispute is refused if the disputed time proves true. It cannot be told from one that was made before.
-- A step of up to 15 minutes is counted unasked, so that the brief's skew needs nobody. A request from an older card loses that much of its lifetime.
+- A step of up to 15 minutes is counted unasked, so that ordinary skew between clocks needs nobody. A request from an older card loses that much of its lifetime.
 - A clock that was slow from the worker's first day, and is then put right, counts as time that has passed. So do [such mirrors](bugs/nodes-whose-slow-clocks-were-put-right-void-left-jobs.md).
 - If both sides lose time together, a request is accepted that much too late. It still runs only once.
 
