@@ -54,7 +54,7 @@ works them out from each run's own order of starts. The busiest worker simply ha
 [the roofline](flood-roofline.md), whose ceilings were measured on earlier machines of the same size, and not again. [The parked work](parked-work.md) estimated that this
 design cannot go below about 11 s.
 
-**The nodes are busy, and the rest wait for them.** Every machine gets its last receipt within a second or two of the others, whatever its share of the work, so
+**The nodes are busy, and the rest wait for them.** Half of the machines get their last receipt in the last two seconds of that phase, whatever their shares of the work, so
 one common queue sets that time. Meanwhile the nodes have a sixth of their cores idle and threads that wait for a core most of the time, while the other machines are
 over half idle and seldom wait for a core or a disk. That they wait for the relay is inferred from this, and was not traced job by job. A node moves only a third of
 what its line could. Over a run, its process used 71 to 86 core-seconds: 42 to 53 for connections, 18 to 22 for the mirror, and 1 to 9 for files. Its tunnel and the
