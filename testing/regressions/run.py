@@ -176,7 +176,9 @@ def main() -> int:
         return judge(script, env, open_bugs.get(script.name), args.evidence)
 
     results = run_queue([it for it in chosen if not it.judges_time], run, args.j, CORES * 2 / 3)
-    results += run_queue([it for it in chosen if it.judges_time], run, min(args.j, 2 * CORES), CORES / 3)
+    results += run_queue(
+        [it for it in chosen if it.judges_time], run, min(args.j, 3 * CORES // 2 + 1), CORES / 3
+    )
     if args.record:
         index.save_costs({it.name: it.cost for it in results if it.verdict not in ("failed", "skipped")})
     for result in results:

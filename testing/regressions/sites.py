@@ -116,12 +116,6 @@ def dial_directly(rig, folder):
     config.write_text(re.sub(r"(?m)^relays = .*", f"relays = {json.dumps(rig.urls)}", config.read_text()))
 
 
-def wait_for_a_gap(rig, folder=None):
-    """A request that is made after this is new work, which only a disk that may be old holds."""
-    status = lambda: rig.cli("worker", "status", "--dir", folder or rig.folders["w"], ok=False).stdout
-    until(lambda: "may have lost spent keys" in status(), "the pause after the gap", 60)
-
-
 def start_a_copy(rig, without=None):
     """A recovery hears every mirror, so the one of the node `without`, which is down, is declared dead."""
     at, log = ("--dir", rig.dir / "copy"), rig.dir / "recover.err"

@@ -225,3 +225,30 @@ def node_returns_while_the_worker_is_off(rig):
     rig.kill("seq")
     rig.start_relay(2)
     time.sleep(12)
+
+
+def has_committed_a_gap(rig, folder):
+    """Until that commit, a client gets no card with the epoch's new name."""
+    said = rig.cli("worker", "status", "--dir", folder, "--json", ok=False).stdout
+    journal = json.loads(said)["journal"] if "may have lost spent keys" in said else None
+    return journal and journal["committed"] == journal["last_seq"]
+
+
+def wait_for_a_gap(rig, folder=None):
+    """A request that is made after this is new work, which only a disk that may be old holds."""
+    until(lambda: has_committed_a_gap(rig, folder or rig.folders["w"]), "the pause after the gap", 60)
+
+
+def run_new_work(rig, worker, seconds, user="alice"):
+    """A keyless job must succeed. One that is signed before the worker has noticed a gap is rightly held, so it is followed by another."""
+    folder, wait = rig.folders.get(worker, rig.dir / worker), ("--wait", f"{seconds}s")
+    early = rig.spawn("early", "run", worker, "spend", "tag=back", *wait, user=user)
+    until(
+        lambda: early.poll() is not None or has_committed_a_gap(rig, folder),
+        f"{worker} to be back",
+        seconds + 30,
+    )
+    if early.poll() != 0:
+        wait_for_a_gap(rig, folder)
+        rig.kill("early")
+        rig.cli("run", worker, "spend", "tag=new", *wait, user=user)

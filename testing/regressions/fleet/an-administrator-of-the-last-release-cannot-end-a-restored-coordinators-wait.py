@@ -33,7 +33,7 @@ def case_she_follows_the_advice_and_then_recovers():
         rig.cli("run", "seq", "reagent", "tag=later", "--key", "later", "--wait", "60s")
         rig.kill("hub"), shutil.rmtree(rig.dir / "hub"), (rig.dir / "backup").rename(rig.dir / "hub")
         empty_node(rig, 0), start_hub(rig)
-        rig.cli("run", "seq", "spend", "tag=back", "--wait", "90s", user="bob")
+        run_new_work(rig, "seq", 90, user="bob")
         end_pauses(rig, "hub"), end_pauses(rig, "seq")
 
         need(administer(rig, "status").returncode == 0, "set-up: `fleet status` fails")

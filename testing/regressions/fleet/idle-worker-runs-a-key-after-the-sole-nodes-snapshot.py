@@ -16,7 +16,7 @@ def case_a_worker_that_saw_nothing_after_the_snapshot():
         rig.kill("seq"), rig.kill("relay0"), rig.reboot("relay0")
         CONTROL or volume.roll_back()
         rig.start_relay(0), rig.start_worker("seq2")
-        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        run_new_work(rig, "seq2", 40, user="bob")
         rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
         stays_spent(rig)
 

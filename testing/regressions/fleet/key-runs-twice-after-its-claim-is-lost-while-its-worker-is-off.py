@@ -15,7 +15,7 @@ def case_a_fleets_key_outlasts_the_loss_of_most_nodes_while_its_worker_is_off():
             shutil.rmtree(rig.dir / f"relay{index}")
         for index in range(3):
             rig.start_relay(index)
-        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        run_new_work(rig, "seq2", 40, user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
         stays_spent(rig)
 

@@ -15,7 +15,7 @@ def case_a_fleets_key_outlasts_the_loss_of_most_nodes():
             shutil.rmtree(rig.dir / f"relay{index}")
         for index in range(3):
             rig.start_relay(index)
-        rig.cli("run", "seq", "spend", "tag=back", "--wait", "40s", user="ada")
+        run_new_work(rig, "seq", 40, user="ada")
         time.sleep(12)
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
         is_turned_away(rig)

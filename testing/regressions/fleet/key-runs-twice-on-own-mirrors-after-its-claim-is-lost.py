@@ -18,7 +18,7 @@ def case_a_worker_with_its_own_mirror_notices_that_the_relay_lost_claims():
         rig.kill("seq")
         if TRIGGER:
             empty_node(rig, 0)
-        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        run_new_work(rig, "seq2", 40, user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
         stays_spent(rig)
 

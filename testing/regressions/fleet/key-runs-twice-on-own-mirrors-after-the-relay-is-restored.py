@@ -29,7 +29,7 @@ def go(has_own, restarts=False):
         rig.start_relay(0)
         if restarts:
             rig.start_worker("seq2")
-        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        run_new_work(rig, "seq2", 40, user="bob")
         job = rig.job("run", "seq2", *FC1[:-1], "15s", user="bob")
         said = [it for it in (rig.dir / "relay0.err").read_text().splitlines() if "WARN" in it][-1:]
         need(rig.starts()["FC1"] == 1, f"FC1 started {rig.starts()['FC1']} times; the node said {said}")

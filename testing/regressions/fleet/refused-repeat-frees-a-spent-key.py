@@ -18,8 +18,7 @@ def before_the_backup():
             rig.kill(name), (rig.dir / name).rename(rig.dir / f"{name}.lost")
             (rig.dir / f"{name}.old").rename(rig.dir / name)
         mirror(rig, "own"), rig.start_worker("seq")
-        is_back = lambda: rig.cli("run", "seq", "spend", "tag=back", "--wait", "5s", ok=False).returncode == 0
-        until(is_back, "a job in the worker's new epoch", 90)
+        wait_for_a_gap(rig)
         repeat = rig.job("run", "seq", *FC1)
         need(repeat.get("claimed_by") == "seq", f"the repeat is {repeat.get('state')}")
         # Its batch follows the one that settles FC1.

@@ -19,7 +19,7 @@ def restore(rig, name):
 def repeat_on_seq(rig, host):
     rig.start_worker("seq")
     until(lambda: "leading" in rig.cli("worker", "status", "--dir", host, ok=False).stdout, host, 90)
-    rig.cli("run", "seq", "spend", "tag=back", "--wait", "90s", user="bob")
+    run_new_work(rig, "seq", 90, user="bob")
     end_pauses(rig, "seq"), end_pauses(rig, host)
     rig.job("run", "seq", *FC1[:-1], "10s", user="bob")
     started_once(rig)
@@ -53,7 +53,10 @@ def case_a_host_that_was_appointed_after_the_backup():
         restore(rig, "server"), restore(rig, "relay0")
         rig.start_relay(0), rig.start_worker("server")
         rig.cli("add", "server", rig.cli("worker", "address", "--dir", "server").stdout.strip(), user="bob")
-        rig.cli("run", "server", "spend", "tag=alone", "--wait", "90s", user="bob")
+        if TRIGGER:
+            wait_for_a_gap(rig, rig.dir / "server")
+        else:
+            rig.cli("run", "server", "spend", "tag=alone", "--wait", "90s", user="bob")
         rig.start_worker("hub")
         repeat_on_seq(rig, "server")
 

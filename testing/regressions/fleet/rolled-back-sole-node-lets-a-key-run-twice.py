@@ -15,7 +15,7 @@ def case_a_fleets_key_outlasts_a_snapshot_of_the_only_node():
         if TRIGGER:
             volume.roll_back()
         rig.start_relay(0)
-        rig.cli("run", "seq2", "spend", "tag=back", "--wait", "40s", user="bob")
+        run_new_work(rig, "seq2", 40, user="bob")
         rig.cli("run", "seq2", *FC1, user="bob", ok=False)
         stays_spent(rig)
 

@@ -18,6 +18,7 @@ def case_a_saved_forget_spreads():
         CONTROL and (rig.start_relay(0), time.sleep(3))
         said = rig.cli("relay", "forget", "--dir", rig.dir / "relay1", rig.urls[2], ok=False)
         CONTROL or rig.start_relay(0)
+        wait_for_a_gap(rig, rig.dir / "seq")
         job = rig.job("run", "seq", "spend", "tag=after", "--wait", "30s")
         listed = [
             i
