@@ -55,3 +55,20 @@ probably because `-u` keeps the segment's spare copy if a second has ended meanw
 
 All scripts then ran once on 4a0990b3, 12 at a time beside builds: 998 passed, and the 55 open bugs showed for their listed reasons.
 One failed, which tests a fix to Python's package that the installed one still lacked.
+
+## One queue, and cores of their own
+
+**Problem.** CI refused half of its runs. Three lanes each sized themselves for all 32 cores, beside tests that judge time, and a failed script's folder was deleted.
+
+**Design.** Each group of real-time tests is pinned to cores of its own. The scripts run from one queue, by their measured cost, and the 91 that read the clock run
+last. A failure prints the ends of its logs and keeps them whole. In one run at 48 at a time, the scripts took 25,100 s together, and 3,700 s of CPU.
+
+**What the logs then showed.**
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| Some 20 scripts timed out waiting for a reagent, with 128 at a time beside builds, tests and a host that took up to 45% of the cores. | By the workers' logs, trivial jobs with files took 3 to 30 s. A reagent's end syncs its whole file system, and so waits for every neighbour's data. The disk was saturated. | 49 at a time, and no builds beside them. The review's guess that 64 or more can sleep at once left out the disk. |
+| Scripts ran a keyless job just after most mirrors were lost, and it was held. | A request that is signed before the worker has committed the gap is rightly held. | They wait for that commit, in `wait_for_a_gap` and `run_new_work`. |
+| The slow tests began by building the workspace again, beside the timed tests. | `--exclude` changed the features of shared dependencies. | The stage names its tests. |
+
+**Not tried.** A file system for each script would keep their syncs apart, and allow more at once.
