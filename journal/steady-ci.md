@@ -70,6 +70,7 @@ last. A failure prints the ends of its logs and keeps them whole. In one run at 
 | Some 20 scripts timed out waiting for a reagent, with 128 at a time beside builds, tests and a host that took up to 45% of the cores. | By the workers' logs, trivial jobs with files took 3 to 30 s. A reagent's end syncs its whole file system, and so waits for every neighbour's data. The disk was saturated. | 49 at a time, and no builds beside them. The review's guess that 64 or more can sleep at once left out the disk. |
 | Scripts ran a keyless job just after most mirrors were lost, and it was held. | A request that is signed before the worker has committed the gap is rightly held. | They wait for that commit, in `wait_for_a_gap` and `run_new_work`. |
 | The outside load had 15 stalls of 9 to 13 s, and `sheet-of-reagents-stalls-a-fleets-worker-for-others` waited 6 s against a limit of 5. | The host took 45% of the cores, and the load had only 8 of its own, beside five other stages. That script's worker has also become slower: in turn with 0.5.0 it took 3.0, 2.8 and 2.2 s, against 2.1, 2.0 and 1.8. By `perf`, the coordinator's rulings on lookalikes went from 8 to 18% of its time, probably since a key's bare form is now claimed too. | The last phase has only those two stages, and the load has 18 cores. **The slower worker is not mended,** so that script has less margin than it had. |
+| `a-drain-succeeds-before-small-results-have-moved` timed out in its set-up, with 49 at a time. | Each of its 60 reagents took 0.2 to 3 s, which fits a wait for the sync of a shared disk. | Its worker has a file system of its own. Other scripts can still meet this. |
 | The slow tests began by building the workspace again, beside the timed tests. | `--exclude` changed the features of shared dependencies. | The stage names its tests. |
 
 **Not tried.** A file system for each script would keep their syncs apart, and allow more at once.
