@@ -75,7 +75,22 @@ keeper is a shim.
 | [Large results](large-results.md) | Pieces, windows, the page cache, and small jobs beside downloads. |
 | [What a mirror keeps](what-a-mirror-keeps.md) | No drops for room or age, `reclaim`, one sync for a medium blob, small inputs, and stalled lines. |
 | [Medium results](medium-results.md) | Pushes, excerpts, and the trickle of results just over 96 KiB. |
-| [Segments](segments.md) | A design, not in the product: output that leaves early, cached inputs, partial reads, and 4 TiB. |
+| [What binds large results](what-binds-large-results.md) | Pulling through the holders' nodes, and what limits throughput and memory. |
+| [Segments](segments.md) | Output that leaves early, cached inputs, partial reads, and 4 TiB. |
+| [Cancelling a set of jobs](cancel-sets.md) | How no job of a set starts while it is cancelled. |
+| [One reader for blobs and trees](reading.md) | Whole, partial and early reads of a result. |
+| [Giving a spent key to a new job](replacements.md) | When a key may pass to a new job. |
+| [Moving a key](moving-a-key.md) | Why a worker counts each time that an unused reagent leaves it. |
+| [Removing a sweep's workspaces afterwards](spent-workspaces.md) | Why a sweep's empty workspaces are removed later. |
+| [Where a late commit waits](where-a-late-commit-waits.md) | The causes of the flood's stalls, and what replaced the semaphore. |
+| [Why threads starved beside a sweep](starved-threads.md) | How short tasks of low priority stalled journals, and the call that ends it. |
+| [Pools](pools.md) | Why a pool is a second worker. |
+| [What binds a pool](what-binds-a-pool.md) | The client's window, how much a member holds ahead, and four added round trips. |
+| [Packing needs](packing-needs.md) | How small jobs pass a large one without delaying it, when no job's length is known. |
+| [Priorities](priorities.md) | What a priority is part of, and whose jobs it passes. |
+| [Output that leaves while its task runs](outflow.md) | What leaves while a task runs. |
+| [Early segments have no copy on the worker's disk](streamed-segments.md) | Why pieces are sealed as they are sent, and what that costs. |
+| [Inputs cross a line once](inputs.md) | How each input crosses a line once. |
 
 ## Clients
 
@@ -93,6 +108,7 @@ keeper is a shim.
 | [Sample sheets](sample-sheets.md) | What identifies a row that has no key. |
 | [A pipeline from a sheet](a-pipeline-from-a-sheet.md) | How a sheet that names only samples feeds three steps. |
 | [Results as inputs](results-as-inputs.md) | How a job waits for another, who may read for it, and what that saves. |
+| [Steps that outlast a night](steps-that-outlast-a-night.md) | Reading a source from its mirrors, naming a left job, and fitting 10,000 sources in one request. |
 | [Windows and macOS](windows-and-macos.md) | Names, locks and durability on other systems, and what can be checked without them. |
 | [Inputs and links](inputs-and-links.md) | Links, metadata, uploads that expire, and sheets made for other programs. |
 | [Which job a key names](which-job-a-key-names.md) | Why a home asks afresh, and what it says while the worker is off. |
@@ -104,6 +120,7 @@ keeper is a shim.
 | [Registers that merge forwards](registers.md) | How rosters, successions and tokens outlive absent nodes and new disks. |
 | [One run in a fleet](claims.md) | How workers claim a reagent's key on the mirrors, and what that costs. |
 | [The coordinator](coordinator.md) | Why a lab's own machine gives out a fleet's keys, in place of those claims. |
+| [Three coordinators](three-coordinators.md) | How a lab goes on when one host dies, and why a reboot needs all three. |
 | [The roster's log](roster-log.md) | Why the coordinator orders a fleet's changes. |
 | [A fleet](fleet.md) | How one laptop manages many workers through a relay that is not trusted. |
 | [Colleagues, history and pauses](colleagues-and-history.md) | Who else may read a job, how jobs are listed, and what a resume ends. |
@@ -134,7 +151,7 @@ keeper is a shim.
 | [Success needs proof](proof-of-success.md) | What a job must show before it succeeds. |
 | [Verdicts by rule](verdicts-by-rule.md) | Why a verdict reads only exit statuses, names and settings. |
 | [The run folder](the-run-folder.md) | Why jobs run outside the worker's folder, and the one check that is left. |
-| [Starts without a semaphore](starts-without-a-semaphore.md) | A throttle in place of turns, which has not passed the flood and is not in the product. |
+| [Starts without a semaphore](starts-without-a-semaphore.md) | A throttle in place of turns, which was not kept. |
 
 ## The shape of the code
 
@@ -201,6 +218,8 @@ keeper is a shim.
 | [The release](release-checks.md) | How the packages and the upgrade were checked. |
 | [The review of the redesign](review-of-the-redesign.md) | Whether tests were loosened, and whether the architecture page can be followed. |
 | [The tests that changed after 0.4.0](review-of-changed-tests.md) | Which are weaker and why, which were mended, and which nobody has checked. |
+| [The tests that segments and pools changed](changed-tests-of-segments-and-pools.md) | What a second reader found weaker, and what was mended. |
+| [The promises in storms](promises-in-storms.md) | The outside check of pools, early output, cached inputs, replacements and sets of cancels. |
 | [The review of fleets](fleet-review.md) | What a second reading found in fleets, readers and defaults. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
@@ -218,3 +237,6 @@ keeper is a shim.
 | [Datagrams between a client and a worker](client-datagrams.md) | What each job costs there, the client's share of the storm after a node dies, and each of its throttles. |
 | [The flood on NATS](flood-on-nats.md) | The fairest form of the same flood on NATS JetStream. |
 | [What the fixes of 0.4.0 cost](what-the-fixes-cost.md) | The flood and a single job, before and after. |
+| [The flood without turns](the-flood-without-turns.md) | The main number of 8a322e48 on separate machines, and what binds it. |
+| [What workers and clients ask of the relay](starts-take-turns.md) | A model of the flood, the messages that it saved, and why turns for starts lost. |
+| [What a flood costs a node](what-a-flood-costs-a-node.md) | Clients follow their workers, and a busy node sends fewer packets. |

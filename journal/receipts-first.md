@@ -74,7 +74,7 @@ Each row takes one thing from the last row above.
 
 ## Whole runs gained much less
 
-The release build of bf9b6d9 then ran to the end on the same cluster, in turn with NATS. [The manual](../docs/performance.md#the-flood-on-separate-machines) has all its figures.
+The release build of bf9b6d9 then ran to the end on the same cluster, in turn with NATS. [The last section](#all-the-figures-of-bf9b6d9) has all its figures.
 The build from before these changes ran once after it. That run lost one generator's report of 36.
 
 | Seconds | Added p99 | p50 | Receipts, p99 | Against the order submitted | Newcomers, p99 |
@@ -126,3 +126,29 @@ The roofline counts the tunnel alone. sealrun's own threads take two fifths of e
 
 The next thing to try is a client that dials its busiest worker's node, both choosing by a hash of the worker's address. By estimate that takes two thirds of the
 trunks' bytes away, which is 0.8 s. It was not built.
+
+## All the figures of bf9b6d9
+
+On one cluster, bf9b6d9 ran in turn with NATS in [its best form found](flood-on-nats.md).
+One machine's report of 0.2.0's run was lost.
+
+| Seconds at p99 | sealrun | NATS | 0.2.0 | Goal |
+|---|---|---|---|---|
+| **Added wait** | **12.7, 14.3, 10.9** | **56.3, 58.4, 55.9** | 26.8 | 0.3 of NATS's: 0.19 to 0.24. 13: **missed** once |
+| Its median | 8.6, 9.0, 7.7 | 35.4, 37.0, 33.5 | 12.1 | 6: **missed** |
+| Results to 4 KiB | 12.2, 13.7, 10.5 | 56.3, 58.4, 55.9 | 26.5 | |
+| 96 KiB to 1 MiB | 21.0, 21.4, 17.5 | 56.5, 58.6, 56.1 | 31.7 | |
+| 1 to 16 MiB | 24.5, 23.7, 19.9 | 56.7, 59.2, 56.2 | 36.2 | |
+| Against the order submitted | 20.5, 20.7, 20.6 | 58.0, 59.9, 56.5 | 27.7 | |
+| Receipt | 10.7, 11.0, 8.7 | 8.7, 9.8, 10.3 | 26.9 | 9: **missed** twice |
+| A newcomer's receipt | 2.5, 3.4, 2.6 | | 3.2 | 1: **missed** |
+| A worker's longest commit | 2.1 each | | | 1: **missed** |
+| Nodes' bytes in, per byte of result | 2.9 each | 3.7 | 4.3 | 3 |
+| Nodes' packets in, per job | 5.2, 5.4, 5.2 | 3.6 | 7.5 | 4: **missed** |
+
+NATS took [42 to 47 s on another cluster](around-the-trunks.md#whole-runs-of-the-release-build), so the ratio
+varies. Results [take turns](receipts-first.md), so part of the gain is reordering. The roofline
+is [6 to 8 s](flood-roofline.md), and the nodes' cores bind.
+
+With a node killed after 5 s, one run added 19.2 s (goal 20), and a newcomer's receipt took 4.3 (goal 2).
+[Other variants](receipts-first.md#variants) ran on earlier builds.

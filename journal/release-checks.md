@@ -53,3 +53,19 @@ With sheets of 1,000 rows and SIGTERM, it passed from both releases at aa52b4f, 
 
 At 7b1d7d2, before the version changed, a fresh clone's program was installed from its crates' packages and from a git URL, as debug builds, and each ran
 the demo. The Python package was installed from a git URL, and through its source package and wheel.
+
+## The branch with pools and segments
+
+This branch was meant to be 0.5.0, which was then released without it.
+
+- `testing/upgrade/check.py` upgraded a loaded cluster of each of the four earlier releases to 6e4c7c49. Each run started about 2,050 jobs, each once.
+  With `--kill`, 0.4.0 upgraded to 2f787cd1 in the same way.
+- The run of the mutants was stopped after 17 of 522, since it took the cores that builds needed. It caught 16. The other no longer compiled, and its mended
+  form has not been run. `mutate.py --check` sees only that a mutant applies, so more may have gone stale.
+- F2, F3 at its full size, `--control` and 100,000 seeds were not run. The simulator's 2,000 seeds passed at 2f787cd1.
+- Outside files of tests, the Rust under `crates/` and `python/src` grew from 94,190 lines in 0.4.0 to about 130,000.
+- A second reader found these tests weaker than at 6c7ae164, and they have not been mended:
+  - `a_tree_with_one_mirror_is_whole_on_the_worker_too` gets more room once sealing in place has begun, since the fake disk does not count freed blocks.
+  - `a-dead-former-mirror-holds-up-a-finished-run` covers no early segments.
+  - The simulator takes a worker's word that a forgotten blob was stored anew, and stories with sure tasks leave no undeliverable files.
+  - `blobs/limits.rs` seals no early segments, and the pipeline's example checks an earlier step than its last.

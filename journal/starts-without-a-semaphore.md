@@ -45,4 +45,4 @@ We tried again after [a fault that made jobs dear](bugs/workers-that-start-toget
 - **Spreading the folders stays out.** Its only flood by itself timed out, on the busy host. In a C loop on a busy machine, 8,000 workspaces took 3.6 to 4.9 s of CPU with it, and
   3.2 to 5.2 without. It also has ext4 compare all its groups of inodes for each job, which was 1.3% of the samples in the first run above, and would grow with the disk.
 
-The semaphore stays. The patch predates later changes to the shim and to commits, and needs merging by hand.
+The semaphore stayed until [the stalls were traced](where-a-late-commit-waits.md). The patch predates later changes to the shim and to commits, and needs merging by hand.

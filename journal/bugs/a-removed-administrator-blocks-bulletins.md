@@ -2,7 +2,7 @@
 
 **Open.** **Found by** reading. `fleet/removed-administrator-blocks-bulletins.py` shows it.
 
-**How it would show.** No mirror has heard of an administrator's removal, as after the loss of them all. They then take her bulletin, which can make
+**How it shows.** No mirror has heard of an administrator's removal, as after the loss of them all. They then take her bulletin, which can make
 them refuse the other administrators'. Those administrators' commands then fail.
 
 **Cause.** A mirror learns who is in office only from bulletins, and has no log by which to choose between two that remove each other's signers.

@@ -11,3 +11,4 @@
 - **Cost.** The host sees those dates. The user still waits for the worker if the lab runs its mirrors, if their access
   now comes from another grant, or if the roster is full.
 - **Tests.** `testing/regressions/fleet/renewed-user-cannot-collect-while-the-worker-is-off.py`.
+- **Open** for a lab's own mirrors, which get no bulletins. `fleet/own-mirrors-end-a-renewed-grant.py` shows it.

@@ -107,5 +107,8 @@ Later code [failed twice of twice on a quiet host](../starts-without-a-semaphore
 Those were [traced and mended](../stalls-in-the-flood.md), with two other causes. With a patch to the turns as well, the stricter test had stalls of 1,101 and 633 ms, and of
 1,118 ms without `--crash-hot`. So this stays open.
 
-**Tests.** `a_workers_call_passes_clients_questions_and_all_are_answered` shows a mirror's order. `testing/regressions/runner/jobs-take-turns-to-start.py` shows the turns. `testing/regressions/core/journal-stalls-in-the-flood.py`
+The semaphore has [since gone](../where-a-late-commit-waits.md). On the branch that removed it, the test passed three times of three, with stalls of 649, 928 and
+634 ms. [Starved threads](../starved-threads.md) were mended next, and with two more changes that are not in the product it passed four times of five. This stays open until it has passed five times in a row.
+
+**Tests.** `a_workers_call_passes_clients_questions_and_all_are_answered` shows a mirror's order. `testing/regressions/core/journal-stalls-in-the-flood.py`
 is the flood, and stays among the expected failures. It needs the whole machine, so CI counts it as skipped.

@@ -31,10 +31,25 @@ from ._errors import (
     Unreachable,
 )
 from ._operations import repair, verify
-from ._types import History, Job, LogChunk, Param, Repair, Source, Spec, State, Task, Worker
+from ._types import (
+    Amount,
+    History,
+    Job,
+    Load,
+    LogChunk,
+    Param,
+    Priority,
+    Repair,
+    Source,
+    Spec,
+    State,
+    Task,
+    Worker,
+)
 
 __all__ = [
     "AlreadyOpen",
+    "Amount",
     "AsyncClient",
     "Cancelled",
     "Client",
@@ -50,6 +65,7 @@ __all__ = [
     "JobError",
     "KeyHeld",
     "LeftQuota",
+    "Load",
     "LogChunk",
     "Lost",
     "NoSuchJob",
@@ -57,6 +73,7 @@ __all__ = [
     "OtherWorker",
     "Param",
     "PartlySent",
+    "Priority",
     "Refused",
     "Repair",
     "ResultWarning",

@@ -20,6 +20,7 @@ from ._types import (
     Job,
     LogChunk,
     Params,
+    Priority,
     Repair,
     Seconds,
     Spec,
@@ -95,16 +96,22 @@ def submit(
     again: bool = False,
     readers: list[str] | None = None,
     leave: bool = False,
+    replace: bool | Reference = False,
+    priority: Priority = "normal",
     timeout: Seconds | None = None,
 ) -> One[Job]:
     """Saves and sends a request, and returns once the worker has accepted it.
 
     The value of a `file` parameter is a local path, and the file or folder is sent along.
+    One with `many` takes a list of them.
     It may also be another job's, as "sealrun://WORKER/KEY/PATH" or from `Job.url`.
     Repeating a `key` leads to the same job. Without one, a repeat raises `AlreadyOpen` until a call
     has returned the first job's end. A needed key that another worker was given raises
     `OtherWorker`. `again` says that a second run is meant. The worker may accept it for `ttl`.
+    `replace=True` gives the key to this job if its first never started, or is no reagent and did
+    not succeed. A repeat leads to the same replacement; to replace that too, give it or its ID.
     `readers` names the users and `@groups` who may also read it, in place of the task's.
+    `priority` orders your own jobs. An urgent one passes other people's if the fleet allows it.
     With `leave`, a request for a worker that is off is left on its mirrors, for 7 days by default.
     The job is then returned as "pending", with `left_until`, or `LeftQuota` is raised.
     Raises `Refused`, `Conflict` or `Unknown`, or `NotYetKnown` after `timeout`.
@@ -116,8 +123,10 @@ def submit(
             return job
         return job.check() if job.state in ("pending", "refused", "conflict", "unknown") else job
 
-    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers, leave))
-    return One(self._native.submit(spec, False, _duration(timeout)), read)
+    spec = _spec(
+        Spec(worker, task, params or {}, key, ttl, again, readers, leave, replace, priority)
+    )
+    return One(self._native.submit(spec, False, None, _duration(timeout)), read)
 
 
 def run(
@@ -131,12 +140,18 @@ def run(
     again: bool = False,
     readers: list[str] | None = None,
     leave: bool = False,
+    replace: bool | Reference = False,
+    priority: Priority = "normal",
     timeout: Seconds | None = None,
     check: bool = True,
+    out: Folder | None = None,
 ) -> One[Job]:
     """`submit`, then `wait`."""
-    spec = _spec(Spec(worker, task, params or {}, key, ttl, again, readers, leave))
-    return One(self._native.submit(spec, True, _duration(timeout)), _ended(self, check))
+    spec = _spec(
+        Spec(worker, task, params or {}, key, ttl, again, readers, leave, replace, priority)
+    )
+    call = self._native.submit(spec, True, _whole(out), _duration(timeout))
+    return One(call, _ended(self, check))
 
 
 def submit_many(
@@ -199,12 +214,19 @@ def attach(self: BaseClient, job: Reference) -> One[Job]:
 
 
 def wait(
-    self: BaseClient, job: Reference, *, timeout: Seconds | None = None, check: bool = True
+    self: BaseClient,
+    job: Reference,
+    *,
+    timeout: Seconds | None = None,
+    check: bool = True,
+    out: Folder | None = None,
 ) -> One[Job]:
     """Sends the job if it is pending, and waits for its end.
 
     With `check`, any end but success raises its `JobError`.
     After `timeout`, raises `NotYetKnown` and leaves the job alone. So does Ctrl-C.
+    With `out`, it also saves the result there as `fetch` does, and pulls a large one while the task
+    is still writing it. `timeout` does not cut that saving short.
     """
 
     def read(data: Any) -> Job:
@@ -212,7 +234,7 @@ def wait(
             raise NotYetKnown("no worker has answered about the job yet", [_reference(job)])
         return _ended(self, check)(data)
 
-    return One(self._native.wait(_reference(job), _duration(timeout)), read)
+    return One(self._native.wait(_reference(job), _whole(out), _duration(timeout)), read)
 
 
 def as_completed(
@@ -223,17 +245,13 @@ def as_completed(
     After `timeout`, raises `NotYetKnown` with the IDs of the rest.
     """
 
-    # Text is iterable too, and each of its characters could be the prefix of some other job.
-    if isinstance(jobs, str):
-        raise TypeError("give a list of jobs, or use `wait` for one")
-
     def read(item: str) -> Job:
         data = json.loads(item)
         if rest := data.get("remaining"):
             raise NotYetKnown(f"{len(rest)} jobs are not known to be over", rest)
         return _handed_over(self, parse_job(data))
 
-    return Many(self._native.endings([_reference(j) for j in jobs], _duration(timeout)), read)
+    return Many(self._native.endings(_references(jobs, "wait"), _duration(timeout)), read)
 
 
 def cancel(
@@ -254,6 +272,32 @@ def cancel(
     return One(self._native.cancel(_reference(job), leave, _duration(timeout)), read)
 
 
+def cancel_many(
+    self: BaseClient,
+    jobs: Iterable[Reference],
+    *,
+    queued: bool = False,
+    leave: bool = False,
+    timeout: Seconds | None = None,
+) -> One[list[Job]]:
+    """Cancels jobs at once on each worker, so that none starts in the place of another.
+
+    Returns them in order. With `queued`, those that have started are spared, and may be "running".
+    Raises `NotYetKnown` as `cancel` does, with the IDs of those that have no answer.
+    """
+
+    def read(data: list[Any]) -> list[Job]:
+        found = [parse_job(job) for job in data]
+        if rest := [job for job in found if job.cancel_requested and not job.over]:
+            where = "left on the mirrors" if all(job.cancel_left for job in rest) else "saved"
+            message = f"{len(rest)} cancels are {where}, but have no answer yet"
+            raise NotYetKnown(message, [job.request for job in rest])
+        return found
+
+    references = _references(jobs, "cancel")
+    return One(self._native.cancel_many(references, queued, leave, _duration(timeout)), read)
+
+
 def logs(
     self: BaseClient, job: Reference, *, follow: bool = False, tail: int | None = None
 ) -> Many[LogChunk]:
@@ -264,12 +308,17 @@ def logs(
     return Many(self._native.logs(_reference(job), follow, tail), LogChunk._make)
 
 
-def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
+def fetch(
+    self: BaseClient, job: Reference, folder: Folder, *, only: str | Iterable[str] | None = None
+) -> One[list[Path]]:
     """Saves a finished job's verified files in `folder`, and returns their paths.
 
     Output that is not empty is saved beside them, as `stdout` and `stderr`. Calling it again
     resumes. Raises `NotYetKnown` if the job is not over. A name that Windows or macOS cannot hold
     is changed, with a `ResultWarning`.
+
+    With `only`, it saves just the files or folders that match one of these patterns, such as
+    `"qc/*.html"`, and that does not collect the result. Each pattern must match something.
     """
     # The script may change its working folder during the call.
     whole = Path(folder).absolute()
@@ -285,7 +334,8 @@ def fetch(self: BaseClient, job: Reference, folder: Folder) -> One[list[Path]]:
         paths = (Path(base, os.fsdecode(bytes(name))) for name in names)
         return [path for path in paths if not path.is_dir()]
 
-    return One(self._native.fetch(_reference(job), whole), read)
+    patterns = None if only is None else [only] if isinstance(only, str) else list(only)
+    return One(self._native.fetch(_reference(job), whole, patterns), read)
 
 
 def release(self: BaseClient, job: Reference) -> One[Job]:
@@ -296,6 +346,12 @@ def release(self: BaseClient, job: Reference) -> One[Job]:
 def delete(self: BaseClient, job: Reference) -> One[Job]:
     """Gives up an ended job's result, on the worker and its mirrors. Its key stays spent."""
     return One(self._native.delete(_reference(job)), parse_job)
+
+
+def delete_many(self: BaseClient, jobs: Iterable[Reference]) -> One[list[Job]]:
+    """Like `delete`, but gives up none of the results unless all the jobs are over."""
+    call = self._native.delete_many(_references(jobs, "delete"))
+    return One(call, lambda found: [parse_job(job) for job in found])
 
 
 def proof(self: BaseClient, job: Reference) -> One[dict[str, Any]]:
@@ -385,8 +441,19 @@ def _described(job: Job) -> Job:
 
 def _spec(
     spec: Spec,
-) -> tuple[str, str, dict[str, str], str | None, timedelta | None, bool, list[str] | None, bool]:
-    params = {name: _text(name, value) for name, value in spec.params.items()}
+) -> tuple[
+    str,
+    str,
+    dict[str, list[str]],
+    str | None,
+    timedelta | None,
+    bool,
+    list[str] | None,
+    bool,
+    str | None,
+    str,
+]:
+    params = {name: _texts(name, value) for name, value in spec.params.items()}
     # A data frame holds numeric barcodes as numbers, but a float has lost its spelling.
     if isinstance(spec.key, bool) or not isinstance(spec.key, str | Integral | None):
         raise TypeError(f"a key must be text or an integer: {spec.key!r}")
@@ -397,7 +464,34 @@ def _spec(
             f"the key {spec.key!r} prints as {key!r}, which is not its value; give plain text"
         )
     ttl = _duration(spec.ttl)
-    return spec.worker, spec.task, params, key, ttl, spec.again, spec.readers, spec.leave
+    old = _replaced(spec.replace)
+    return (
+        spec.worker,
+        spec.task,
+        params,
+        key,
+        ttl,
+        spec.again,
+        spec.readers,
+        spec.leave,
+        old,
+        spec.priority,
+    )
+
+
+def _replaced(replace: bool | Reference) -> str | None:
+    """Empty text stands for the key's first job."""
+    if isinstance(replace, bool):
+        return "" if replace else None
+    return _reference(replace) or None
+
+
+def _texts(name: str, value: object) -> list[str]:
+    if not isinstance(value, list | tuple):
+        return [_text(name, value)]
+    if not all(isinstance(item, str | os.PathLike) for item in value):
+        raise TypeError(f"parameter {name!r} can list only paths and URLs: {value!r}")
+    return [_text(name, item) for item in value]
 
 
 def _text(name: str, value: object) -> str:
@@ -420,6 +514,11 @@ def _text(name: str, value: object) -> str:
     return str(value)
 
 
+def _whole(folder: Folder | None) -> Path | None:
+    """The script may change its working folder during the call."""
+    return None if folder is None else Path(folder).absolute()
+
+
 def _duration(seconds: Seconds | None) -> timedelta | None:
     if seconds is None or seconds == float("inf"):
         return None
@@ -429,3 +528,10 @@ def _duration(seconds: Seconds | None) -> timedelta | None:
 
 def _reference(job: Reference) -> str:
     return job.request if isinstance(job, Job) else job
+
+
+def _references(jobs: Iterable[Reference], for_one: str) -> list[str]:
+    # Text is iterable too, and each of its characters could be the prefix of some other job.
+    if isinstance(jobs, str):
+        raise TypeError(f"give a list of jobs, or use `{for_one}` for one")
+    return [_reference(job) for job in jobs]

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import datetime, timedelta
 from os import PathLike
@@ -22,7 +22,8 @@ State = Literal[
     "unknown",
     "conflict",
 ]
-Params = Mapping[str, str | int | float | bool | PathLike[str]]
+Priority = Literal["low", "normal", "urgent"]
+Params = Mapping[str, str | int | float | bool | PathLike[str] | Sequence[str | PathLike[str]]]
 Seconds = float | timedelta
 
 _ERRORS: dict[str, type[_errors.JobError]] = {
@@ -47,6 +48,8 @@ class Spec:
     again: bool = False
     readers: list[str] | None = None
     leave: bool = False
+    replace: bool | Job | str = False
+    priority: Priority = "normal"
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +83,8 @@ class Job:
     receipt_digest: str | None = field(repr=False)
     definition: str | None = field(repr=False)
     """The digest of the task's definition that it was started under."""
+    ran_on: str | None
+    """The member that ran it, if it was sent to a pool."""
     key_scope: Literal["user", "worker"] | None
     expired: bool
     deleted: bool
@@ -89,6 +94,7 @@ class Job:
     user: str | None = field(repr=False)
     task: str | None
     params: dict[str, str] = field(hash=False)
+    priority: Priority | None
     sources: list[Source] = field(hash=False, repr=False)
     """The parameters that are other jobs' files."""
     note: str | None
@@ -97,10 +103,16 @@ class Job:
     held_by: str | None
     claimed_by: str | None
     other_worker: str | None
+    replaces: str | None
+    replaced_by: str | None
+    """The job that has its key now, or may yet take it, as far as this home knows."""
     queue_place: int | None
     waiting: str | None
     suspended: bool
     """It came from an identity that has been replaced, and waits for `release`."""
+    written_bytes: int | None
+    delivered_bytes: int | None
+    """How much of what a running task has written is on the mirrors, if that is large. A hint."""
     cancel_requested: bool
     result_bytes: int | None
     files: list[str] = field(hash=False)
@@ -115,6 +127,9 @@ class Job:
     started_at: datetime | None
     """With `exited_at`, when its task ran, by the worker's own clock. Its outcome says so."""
     exited_at: datetime | None
+    cpu_seconds: float | None
+    """With `peak_memory_bytes`, what its processes used. Its outcome says so."""
+    peak_memory_bytes: int | None
     ended_at: datetime | None
     last_seen: datetime | None
     expires_at: datetime | None
@@ -128,12 +143,13 @@ class Job:
     def never_will(self) -> bool:
         """Whether it never started, and no user can start its key on that worker.
 
-        It is false if this home also gave the key to `other_worker`, where it may have started.
+        It is false if this home also gave the key to `other_worker`, or to the job `replaced_by`.
         Only this makes it safe to go to another worker.
         """
         is_for_all = self.key is None or self.key_scope == "worker"
         has_outcome = self.outcome_digest is not None and not self.contradiction
-        return has_outcome and self.started is False and is_for_all and not self.other_worker
+        is_final = has_outcome and not (self.other_worker or self.replaced_by)
+        return is_final and self.started is False and is_for_all
 
     def url(self, path: str) -> str:
         """Names a file or folder of its result, for another job's `file` parameter."""
@@ -170,6 +186,16 @@ class Param:
     pattern: str | None
     choices: list[str]
     optional: bool = False
+    many: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Amount:
+    """Cores, memory and GPUs."""
+
+    cpus: int
+    memory_bytes: int
+    gpus: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -181,6 +207,20 @@ class Task:
     require_key: bool
     params: list[Param]
     readers: list[str] = field(default_factory=list)
+    needs: Amount | None = None
+    """What each job takes beside its slot."""
+
+
+@dataclass(frozen=True, slots=True)
+class Load:
+    """How busy a worker or a pool is, with everybody's jobs."""
+
+    running: int
+    queued: int
+    slots: int
+    used: Amount | None
+    """With `resources`, it is given if any task has needs."""
+    resources: Amount | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -197,6 +237,8 @@ class Worker:
     last_seen: datetime | None
     clock_offset_ms: int | None
     tasks: list[Task]
+    load: Load | None = None
+    """If it is online."""
 
 
 @dataclass(frozen=True)
@@ -235,13 +277,21 @@ def parse_job(data: dict[str, Any]) -> Job:
 def parse_worker(data: dict[str, Any]) -> Worker:
     for task in data["tasks"]:
         task["params"] = [_parse_param(param) for param in task["params"]]
+        task["needs"] = _parse_amount(task["needs"])
     data["tasks"] = [Task(**task) for task in data["tasks"]]
     data["last_seen"] = _parse_time(data["last_seen"])
+    if load := data["load"]:
+        amounts = {name: _parse_amount(load[name]) for name in ("used", "resources")}
+        data["load"] = Load(**load | amounts)
     return Worker(**data)
 
 
+def _parse_amount(data: dict[str, int] | None) -> Amount | None:
+    return None if data is None else Amount(**data)
+
+
 def _parse_param(data: dict[str, Any]) -> Param:
-    return Param(**{**data, "optional": bool(data.get("optional"))})
+    return Param(**{**data, "optional": bool(data.get("optional")), "many": bool(data.get("many"))})
 
 
 def _parse_time(text: str | None) -> datetime | None:

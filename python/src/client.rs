@@ -4,11 +4,11 @@ use crate::call::{Call, Feed, Item, failure, lock, plain_failure};
 use crate::sheet;
 use pyo3::{exceptions::PyValueError, prelude::*};
 use sealrun_client::{self as rust, Error, Home, Proof, Result};
-use sealrun_protocol::{JobId, job::Params, message::Stream};
+use sealrun_protocol::{JobId, message::Stream, param};
 use sealrun_sheet::Rerun;
 use serde::Serialize;
 use serde_json::json;
-use std::{env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::block_in_place,
@@ -26,12 +26,14 @@ pub struct Client {
 struct Spec(
     String,
     String,
-    Params,
+    BTreeMap<String, Vec<String>>,
     Option<String>,
     Option<Duration>,
     bool,
     Option<Vec<String>>,
     bool,
+    Option<String>,
+    String,
 );
 
 /// Checks a proof offline, and returns the job as JSON.
@@ -104,8 +106,14 @@ impl Client {
     }
 
     /// Gives the job as it is at its receipt or, with `to_end`, at its end, or when time runs out.
-    fn submit(&self, spec: Spec, to_end: bool, limit: Option<Duration>) -> PyResult<Call> {
-        let spec: rust::Spec = spec.try_into()?;
+    fn submit(
+        &self,
+        spec: Spec,
+        to_end: bool,
+        out: Option<PathBuf>,
+        limit: Option<Duration>,
+    ) -> PyResult<Call> {
+        let spec = rust::Spec { out: out.clone(), ..spec.try_into()? };
         self.call_for(limit, |client| async move {
             let (leaves, id) = (spec.leave, client.submit(spec).await?);
             let goal = async {
@@ -115,9 +123,9 @@ impl Client {
                     (false, false) => return client.accepted(id).await,
                     (false, true) => {}
                 }
-                client.wait(id).await
+                end(&client, id, &out).await
             };
-            reach(&client, id, goal).await
+            reach_and_save(&client, id, goal, &out).await
         })
     }
 
@@ -166,10 +174,10 @@ impl Client {
     }
 
     /// Gives null if time runs out before the job is found.
-    fn wait(&self, job: String, limit: Option<Duration>) -> PyResult<Call> {
+    fn wait(&self, job: String, out: Option<PathBuf>, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
             let Some(id) = find(&client, &job).await? else { return Ok(None) };
-            reach(&client, id, client.wait(id)).await.map(Some)
+            reach_and_save(&client, id, end(&client, id, &out), &out).await.map(Some)
         })
     }
 
@@ -181,12 +189,34 @@ impl Client {
         })
     }
 
+    /// If time runs out, gives the jobs as they are.
+    fn cancel_many(
+        &self,
+        jobs: Vec<String>,
+        queued: bool,
+        leave: bool,
+        limit: Option<Duration>,
+    ) -> PyResult<Call> {
+        let reach = if queued { rust::Reach::Queued } else { rust::Reach::Running };
+        self.call_for(limit, |client| async move {
+            let ids = client.cancel_many(jobs, reach).await?;
+            within(client.time_left(), client.all_cancelled(&ids, leave)).await?;
+            let jobs = client.views(&ids).await?;
+            jobs.iter().for_each(|job| client.given(job, rust::Given::Output));
+            Ok(jobs)
+        })
+    }
+
     fn release(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.release(client.resolve(&job).await?).await })
     }
 
     fn delete(&self, job: String) -> PyResult<Call> {
         self.call(|client| async move { client.delete(client.resolve(&job).await?).await })
+    }
+
+    fn delete_many(&self, jobs: Vec<String>) -> PyResult<Call> {
+        self.call(|client| async move { client.delete_many(jobs).await })
     }
 
     /// Python says this itself, since a call may be cancelled after its work here is done.
@@ -236,14 +266,25 @@ impl Client {
         self.call(|client| async move { client.proof(client.resolve(&job).await?).await })
     }
 
-    fn fetch(&self, job: String, dir: PathBuf) -> PyResult<Call> {
+    fn fetch(&self, job: String, dir: PathBuf, only: Option<Vec<String>>) -> PyResult<Call> {
+        let parse = |text: String| {
+            text.parse().map_err(|why| PyValueError::new_err(format!("{text:?}: {why}")))
+        };
+        let only =
+            only.map(|all| all.into_iter().map(parse).collect::<PyResult<_>>()).transpose()?;
         self.call(|client| async move {
             let id = client.resolve_afresh(&job).await?;
-            let saved = client.fetch(id, &dir, |_| {}).await?;
-            client.job(id).await.iter().for_each(|job| client.given(job, rust::Given::Files));
+            let saved = match only {
+                Some(only) => client.fetch_only(id, &dir, only, drop).await?,
+                None => {
+                    let saved = client.fetch(id, &dir, drop).await?;
+                    client.job(id).await.iter().for_each(|it| client.given(it, rust::Given::Files));
+                    saved
+                }
+            };
             let renamed = saved.renamed.into_iter().map(|it| (it.path, it.saved_as));
             Ok((
-                Vec::from_iter(saved.files.into_iter().map(|file| file.path)),
+                Vec::from_iter(saved.files.into_iter().map(|file| file.path.to_vec())),
                 Vec::from_iter(renamed),
             ))
         })
@@ -362,14 +403,28 @@ impl TryFrom<Spec> for rust::Spec {
     type Error = PyErr;
 
     fn try_from(
-        Spec(worker, task, params, key, ttl, again, readers, leave): Spec,
+        Spec(worker, task, params, key, ttl, again, readers, leave, replace, priority): Spec,
     ) -> PyResult<Self> {
         let readers = readers
             .map(|names| names.into_iter().map(rust::Reader::try_from).collect::<Result<_, _>>());
         let readers = readers.transpose().map_err(|why| PyValueError::new_err(why.to_string()))?;
         // The script may move on before its files are read. With the dot, `.` is named as on the command line.
         let dir = env::current_dir().ok().map(|dir| dir.join("."));
-        Ok(Self { worker, task, params, dir, key, readers, ttl, again, leave, ..Self::default() })
+        let replace = replace.map(Into::into);
+        Ok(Self {
+            worker,
+            task,
+            params: params.iter().flat_map(|(name, all)| param::list(name, all.clone())).collect(),
+            dir,
+            key,
+            readers,
+            priority: priority.parse().map_err(PyValueError::new_err)?,
+            ttl,
+            again,
+            replace,
+            leave,
+            ..Self::default()
+        })
     }
 }
 
@@ -436,6 +491,28 @@ async fn reach(
         }
     };
     job.map_err(|error| if matches!(error, Error::Locked(_)) { Error::NotOver(id) } else { error })
+}
+
+/// A result that is to be saved is described from its files.
+async fn end(client: &rust::Client, id: JobId, out: &Option<PathBuf>) -> Result<rust::Job> {
+    if out.is_some() { client.outcome(id).await } else { client.wait(id).await }
+}
+
+/// The time limit does not cover the saving, so a job that is over always comes with its files.
+async fn reach_and_save(
+    client: &rust::Client,
+    id: JobId,
+    goal: impl Future<Output = Result<rust::Job>>,
+    out: &Option<PathBuf>,
+) -> Result<rust::Job> {
+    let _head_start = out.as_ref().map(|dir| client.head_start(id, dir));
+    let mut job = reach(client, id, goal).await?;
+    if let Some(dir) = out.as_ref().filter(|_| job.has_something_to_save()) {
+        job.show_saved(&client.fetch(id, dir, drop).await?);
+        client.given(&job, rust::Given::Files);
+        job.expires_at = None;
+    }
+    Ok(job)
 }
 
 /// `None` if time runs out, here or in a wait for a locked home.

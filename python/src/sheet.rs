@@ -19,8 +19,8 @@ pub async fn begin(
         let Spec { worker, task, key, params, .. } = spec.clone();
         let (address, files) = (client.find_worker(&worker).await?, Vec::new());
         let (cells, meaning) = work.map(|it| (it.spellings[1], it.meaning)).unwrap_or_default();
-        let row = index + 1;
-        jobs.push(Job { row, worker, address, task, key, params, files, meaning, cells });
+        let (row, priority) = (index + 1, Some(spec.priority));
+        jobs.push(Job { row, worker, address, task, key, params, files, priority, meaning, cells });
     }
     let series = match Series::begin(client, Attempt::new(&jobs, &works, rerun)).await {
         Ok(series) => series,

@@ -24,9 +24,19 @@ command = ["/bin/sh", "-c", 'echo started >> "$1"; eval "$2"', "sh", "{counter}"
 params.counter = { type = "string" }
 params.text = { type = "string" }
 
+[tasks.single]
+command = ["/bin/sh", "-c", 'echo started >> "$1"; eval "$2"', "sh", "{counter}", "{text}"]
+params.counter = { type = "string" }
+params.text = { type = "string" }
+slots = 1
+
 [tasks.copy]
 command = ["/bin/sh", "-c", 'echo copied; cp -r "$1" "$SEALRUN_OUT"', "sh", "{input}"]
 params.input = { type = "file" }
+
+[tasks.join]
+command = ["cat", "{parts}"]
+params.parts = { type = "file", many = true }
 
 [tasks.typed]
 command = ["echo", "{cycles}", "{paired}"]

@@ -42,6 +42,7 @@ def test_a_job_runs_and_shows_what_the_command_line_does(
 def test_the_workers_list_says_when_a_job_ran(client: sealrun.Client, script: Script) -> None:
     job = client.run("lab", "script", script("sleep 0.3; date +%s.%N"))
     assert job.started_at and job.exited_at and job.stdout
+    assert job.cpu_seconds is not None and job.peak_memory_bytes
     assert (
         job.started_at.timestamp() + 0.3 <= float(job.stdout) <= job.exited_at.timestamp() + 0.001
     )
@@ -87,6 +88,23 @@ def test_a_crash_of_the_workers_machine_interrupts(
     with pytest.raises(sealrun.Interrupted) as interrupted:
         client.wait(job)
     assert (interrupted.value.job.stdout, script.starts) == ("partial\n", 1)
+
+
+def test_a_small_result_leaves_no_early_scratch(
+    client: sealrun.Client, script: Script, tmp_path: Path
+) -> None:
+    pause = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    params = script(f"head -c 30M /dev/urandom > scratch; {pause}; rm scratch; echo > report")
+    job, out = client.submit("lab", "script", params), tmp_path / "out"
+    for _ in range(60):
+        with pytest.raises(sealrun.NotYetKnown):
+            client.wait(job, out=out, timeout=1)
+        if out.exists():
+            break
+    (tmp_path / "go").touch()
+    assert list(out.glob(".sealrun-early-*"))
+    client.fetch(client.wait(job), out)
+    assert os.listdir(out) == ["report"]
 
 
 def test_a_timeout_is_no_failure(client: sealrun.Client, script: Script, tmp_path: Path) -> None:

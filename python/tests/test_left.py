@@ -60,3 +60,18 @@ def test_a_left_cancel_is_not_yet_known(
 def test_a_worker_that_is_on_accepts_at_once(client: sealrun.Client, script: Script) -> None:
     job = client.run("lab", "script", script("echo hi"), leave=True)
     assert (job.stdout, job.left_until) == ("hi\n", None)
+
+
+def test_a_step_joins_jobs_that_are_left(cluster: Cluster, home: Path, script: Script) -> None:
+    specs = [
+        sealrun.Spec("lab", "script", script(f"echo {n}"), key=f"J{n}", leave=True)
+        for n in range(3)
+    ]
+    parts = [f"sealrun://lab/J{n}/stdout" for n in (2, 0, 1)]
+    specs.append(sealrun.Spec("lab", "join", {"parts": parts}, leave=True))
+    with frozen(cluster), sealrun.Client(home) as client:
+        ids = client.submit_many(specs)
+        with pytest.raises(sealrun.Error, match="given twice"):
+            client.submit("lab", "copy", {"input": parts})
+    with sealrun.Client(home) as client:
+        assert client.wait(ids[-1], timeout=60).stdout == "2\n0\n1\n"

@@ -25,7 +25,7 @@ def test_files_go_there_and_back_and_are_proved(
     assert client.fetch(job, out) == [out / sample.name]
     assert (out / sample.name).read_bytes() == sample.read_bytes()
     assert client.attach(job).expires_at is None
-    assert list((home / "spool").iterdir()) == []
+    assert list(home.glob("spool/*")) == []
     proof = client.proof(job)
     assert sealrun.verify(proof, out).outcome_digest == job.outcome_digest
     (out / sample.name).write_bytes(os.urandom(size))
@@ -197,3 +197,22 @@ def test_steps_that_are_partly_sent_name_those_that_were(
         client.submit_many([copy, make, refused])
     states = [client.wait(job, check=False).state for job in partly.value.ids]
     assert states == ["succeeded", "refused"]
+
+
+@pytest.mark.parametrize("size", [10, 5_000_000, 20_000_000])
+def test_a_run_saves_its_result_and_a_fetch_can_take_part_of_it(
+    client: sealrun.Client, script: Script, tmp_path: Path, size: int
+) -> None:
+    text = f"mkdir qc; echo fine > qc/a.html; head -c {size} /dev/urandom > data; echo log"
+    whole, part = tmp_path / "whole", tmp_path / "part"
+    job = client.run("lab", "script", script(text), out=whole)
+    assert (job.stdout, job.files, job.expires_at) == ("log\n", ["data", "qc/a.html"], None)
+    sealrun.verify(client.proof(job), whole)
+    assert client.fetch(job, part, only="*/*.html") == [part / "qc/a.html"]
+    assert [path.name for path in part.iterdir()] == ["qc"]
+    assert client.fetch(job, part, only=["data", "stdout"]) == [part / "data", part / "stdout"]
+    assert (part / "data").read_bytes() == (whole / "data").read_bytes()
+    with pytest.raises(sealrun.Error, match="has no"):
+        client.fetch(job, part, only="*.vcf")
+    with pytest.raises(ValueError, match="inside the result"):
+        client.fetch(job, part, only="/data")

@@ -32,7 +32,7 @@ ADDITIONS = [
         "WorkerMessage::Rotated(..) => {}",
         'WorkerMessage::Unsupported(_) => eprintln!("novel: message unsupported"),',
     ),
-    ("worker/src/machine/calls.rs", "ClientMessage::Find(_) => {}", "ClientMessage::Novel(_) => {}"),
+    ("worker/src/machine/calls.rs", "name_members(caller, &known),", "ClientMessage::Novel(_) => {}"),
     (
         "worker/src/machine/admission.rs",
         "let job = Request::id(&signed);",

@@ -39,6 +39,13 @@ pub enum Error {
     Spool(PathBuf),
 }
 
+impl Error {
+    pub fn is_lack_of_room(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 impl From<MalformedBlob> for Error {
     fn from(_: MalformedBlob) -> Self {
         Self::Malformed("the blob's ID, length and hashes disagree")

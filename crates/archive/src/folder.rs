@@ -12,11 +12,15 @@ impl Folder {
     pub fn examine(&self, name: &[u8], path: Vec<u8>) -> io::Result<Option<Found>> {
         let Some((kind, _)) = self.stat(name)? else { return Ok(None) };
         Ok(Some(match kind {
-            Kind::Folder => Entry { path, kind, len: 0 }.into(),
+            Kind::Folder => Entry { path: path.into(), kind, len: 0 }.into(),
             Kind::Link => Found::link(path, self.target(name)?),
             Kind::File | Kind::Program => {
                 let metadata = self.read(name)?.metadata()?;
-                let entry = Entry { path, kind: os::file_kind(&metadata), len: metadata.len() };
+                let entry = Entry {
+                    path: path.into(),
+                    kind: os::file_kind(&metadata),
+                    len: metadata.len(),
+                };
                 Found { modified: metadata.modified().ok(), ..entry.into() }
             }
         }))

@@ -3,15 +3,16 @@
 //! Links are followed, with the user's own rights. A job must not run on part of its inputs, or on
 //! a splice of two versions, so whatever cannot be packed or changes meanwhile is an error.
 
-use super::manifest::{Entry, Found, Kind, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
+use super::manifest::{Entry, Found, Kind, MAX_ENTRIES, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
 use crate::os::{self, Version};
 use crate::staging::STAGE_PREFIX;
 use crate::{At, Error};
-use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
+use sealrun_protocol::limits::MAX_CONTENT_BYTES;
 use sealrun_storage::FileExt;
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 use walkdir::WalkDir;
@@ -45,10 +46,10 @@ pub enum Keep {
 
 #[derive(PartialEq, Eq)]
 struct Member {
-    param: String,
-    /// In the parameter's folder.
-    name: Vec<u8>,
-    source: PathBuf,
+    /// Its parameter, and the path that was given for that.
+    given: Arc<(String, PathBuf)>,
+    /// From that path.
+    inner: Box<Path>,
     is_link: bool,
     kind: Kind,
     /// `None` for a folder, which has changed only if its members have.
@@ -60,7 +61,7 @@ impl Inputs {
     /// Finds all that is at each parameter's path, and reads none of it. Blocks.
     pub fn scan(given: BTreeMap<String, PathBuf>) -> Result<Self, Error> {
         let scanned = SystemTime::now();
-        Ok(Self { members: members(&given)?, given, scanned })
+        Ok(Self { members: members(&given).collect::<Result<_, _>>()?, given, scanned })
     }
 
     /// What the request says for a parameter that was given `path`.
@@ -69,8 +70,8 @@ impl Inputs {
     }
 
     /// The links that were followed.
-    pub fn links(&self) -> impl Iterator<Item = &Path> {
-        self.members.iter().filter(|it| it.is_link).map(|it| it.source.as_path())
+    pub fn links(&self) -> impl Iterator<Item = PathBuf> {
+        self.members.iter().filter(|it| it.is_link).map(Member::source)
     }
 
     /// The length of their archive.
@@ -90,30 +91,32 @@ impl Inputs {
 
     fn arrange(&self, keep: Keep, keeps_order: bool) -> Result<Layout<'_>, Error> {
         let (mut entries, mut firsts, mut homes) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+            (Vec::<(Found, _)>::new(), BTreeMap::new(), BTreeMap::new());
         for (param, path) in &self.given {
             let origin = origin(path).filter(|_| keep == Keep::All);
             let home = origin.map_or(param, |origin| *firsts.entry(origin).or_insert(param));
             let path = Vec::from(param.as_bytes());
             let folder = match home == param {
-                true => Entry { path: path.clone(), kind: Kind::Folder, len: 0 }.into(),
-                false => Found::link(path.clone(), home.as_bytes().into()),
+                true => Entry { path: path.into(), kind: Kind::Folder, len: 0 }.into(),
+                false => Found::link(path, home.as_bytes().into()),
             };
-            entries.insert(path, (folder, None));
+            entries.push((folder, None));
             homes.insert(param, home);
         }
+        entries.reserve_exact(self.members.len());
         for member in &self.members {
-            let path = [homes[&member.param].as_bytes(), b"/", &member.name].concat();
+            let path = member.path_in(homes[&member.given.0]).into();
             let is_plain = keep == Keep::Nothing && member.kind == Kind::Program;
             let kind = if is_plain { Kind::File } else { member.kind };
-            // Two parameters may be given the same file.
-            if let btree_map::Entry::Vacant(place) = entries.entry(path.clone()) {
-                let modified = member.modified.filter(|_| keeps_order);
-                let found = Found { modified, ..Entry { path, kind, len: member.len() }.into() };
-                place.insert((found, Some(member)));
-            }
+            let modified = member.modified.filter(|_| keeps_order);
+            let found = Found { modified, ..Entry { path, kind, len: member.len() }.into() };
+            entries.push((found, Some(member)));
         }
-        let (found, sources): (Vec<Found>, _) = entries.into_values().unzip();
+        // Two parameters may be given the same file.
+        entries.sort_unstable_by(|one, other| one.0.entry.path.cmp(&other.0.entry.path));
+        entries.dedup_by(|later, first| later.0.entry.path == first.0.entry.path);
+        let sources = entries.iter().map(|(_, source)| *source).collect();
+        let found: Vec<Found> = entries.into_iter().map(|(found, _)| found).collect();
         let manifest = Manifest::new([0, 0], found).map_err(|error| match error {
             Error::Malformed(why) => Error::Inputs(why.into()),
             other => other,
@@ -123,24 +126,36 @@ impl Inputs {
 
     /// Fails unless every file is still the one that was found, and none has come or gone.
     pub fn check_unchanged(&self) -> Result<(), Error> {
-        let now = members(&self.given)?;
-        let differing = (0..now.len().max(self.members.len()))
-            .map(|at| (self.members.get(at), now.get(at)))
-            .find_map(|(then, now)| then.or(now).filter(|_| then != now));
-        differing.map_or(Ok(()), |member| Err(Error::Changed(member.source.clone())))
+        let mut before = self.members.iter();
+        for now in members(&self.given) {
+            let (then, now) = (before.next(), now?);
+            if then != Some(&now) {
+                return Err(Error::Changed(then.unwrap_or(&now).source()));
+            }
+        }
+        before.next().map_or(Ok(()), |gone| Err(Error::Changed(gone.source())))
     }
 
     /// A file that was written so lately that only a second reading can show that it is at rest.
-    pub fn unsettled(&self) -> Option<&Path> {
+    pub fn unsettled(&self) -> Option<PathBuf> {
         let since = self.scanned.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let settled = since.saturating_sub(TIME_GRAIN).as_secs() as i64;
-        let times =
-            self.members.iter().filter_map(|it| Some((it.version.as_ref()?.changed, &it.source)));
-        times.max().filter(|((seconds, _), _)| *seconds >= settled).map(|(_, path)| path.as_path())
+        let times = self.members.iter().filter_map(|it| Some((it.version.as_ref()?.changed, it)));
+        times
+            .max_by_key(|it| it.0)
+            .filter(|((seconds, _), _)| *seconds >= settled)
+            .map(|(_, it)| it.source())
     }
 }
 
 impl Layout<'_> {
+    /// The file that has this byte of the archive, which must be part of some file's contents.
+    pub fn source_at(&self, offset: u64) -> PathBuf {
+        let mut members = (STREAM_NAMES.len()..).zip(&self.sources);
+        let found = members.find(|(member, _)| self.manifest.span(*member).contains(&offset));
+        found.and_then(|(_, source)| *source).expect("a file has it").source()
+    }
+
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         self.manifest.assemble(bytes, offset, |member, part, offset| {
             let source = self.sources[member - STREAM_NAMES.len()];
@@ -154,40 +169,54 @@ impl Member {
         self.version.as_ref().map_or(0, |version| version.len)
     }
 
+    fn source(&self) -> PathBuf {
+        let mut source = self.given.1.clone();
+        source.extend(&*self.inner);
+        source
+    }
+
+    /// In the archive.
+    fn path_in(&self, folder: &str) -> Vec<u8> {
+        let own = own_name(&self.given.1);
+        let inner = self.inner.iter().map(|name| name.as_encoded_bytes());
+        Vec::from_iter([folder.as_bytes(), own.as_bytes()].into_iter().chain(inner)).join(&b'/')
+    }
+
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
-        let file = os::open_input(&self.source).at(&self.source)?;
+        let source = self.source();
+        let file = os::open_input(&source).at(&source)?;
         let read = file.read_exact_at(bytes, offset);
-        if Some(os::version(&file).at(&self.source)?) != self.version {
-            return Err(Error::Changed(self.source.clone()));
+        if Some(os::version(&file).at(&source)?) != self.version {
+            return Err(Error::Changed(source));
         }
-        read.at(&self.source)
+        read.at(source)
     }
 }
 
-/// Stops at an archive's limits, since links can make a small tree vast.
-fn members(given: &BTreeMap<String, PathBuf>) -> Result<Vec<Member>, Error> {
-    let (mut members, mut name_bytes, mut content_bytes) = (Vec::new(), 0, 0u64);
-    for (param, root) in given {
-        for step in WalkDir::new(root).follow_links(true).sort_by_file_name() {
-            let member = member(param, root, step.map_err(|error| walk_error(error, root))?)?;
-            name_bytes += param.len() + member.name.len();
-            content_bytes = content_bytes.saturating_add(member.len());
-            if name_bytes > MAX_LISTING_BYTES || content_bytes > MAX_PAYLOAD_BYTES {
-                let (gib, mib) = (MAX_PAYLOAD_BYTES >> 30, MAX_LISTING_BYTES >> 20);
-                let why = format!("with {root:?} they are over {gib} GiB, or {mib} MiB of names");
-                return Err(Error::Inputs(why));
-            }
-            members.push(member);
+/// Fails at an archive's limits, since links can make a small tree vast.
+fn members(given: &BTreeMap<String, PathBuf>) -> impl Iterator<Item = Result<Member, Error>> {
+    let all = given.iter().flat_map(|(param, root)| {
+        let given = Arc::new((param.clone(), root.clone()));
+        let steps = WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter();
+        steps.map(move |step| member(given.clone(), step.map_err(|error| walk_error(error, root))?))
+    });
+    let (mut name_bytes, mut content_bytes) = (0, 0u64);
+    all.enumerate().map(move |(count, member)| {
+        let member = member?;
+        name_bytes += member.path_in(&member.given.0).len();
+        content_bytes = content_bytes.saturating_add(member.len());
+        if name_bytes > MAX_LISTING_BYTES || content_bytes > MAX_CONTENT_BYTES || count >= MAX_ENTRIES {
+            let (root, tib, mib) = (&member.given.1, MAX_CONTENT_BYTES >> 40, MAX_LISTING_BYTES >> 20);
+            return Err(Error::Inputs(format!(
+                "with {root:?} they are over {tib} TiB, {MAX_ENTRIES} files and folders, or {mib} MiB of names"
+            )));
         }
-    }
-    Ok(members)
+        Ok(member)
+    })
 }
 
-fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, Error> {
-    let mut name = own_name(root).into_bytes();
-    for part in step.path().strip_prefix(root).expect("a walk stays under its root") {
-        name.extend([b"/", part.as_encoded_bytes()].concat());
-    }
+fn member(given: Arc<(String, PathBuf)>, step: walkdir::DirEntry) -> Result<Member, Error> {
+    let inner = step.path().strip_prefix(&given.1).expect("a walk stays under its root").into();
     if step.file_name().as_encoded_bytes().starts_with(STAGE_PREFIX.as_bytes()) {
         return Err(Error::Inputs(format!(
             "{:?} is an unfinished download, perhaps of a run on these very inputs. `sealrun jobs` \
@@ -206,7 +235,7 @@ fn member(param: &str, root: &Path, step: walkdir::DirEntry) -> Result<Member, E
         }
         _ => return Err(Error::Inputs(format!("{source:?} is not a regular file or a folder"))),
     };
-    Ok(Member { param: param.into(), name, source, is_link, kind, version, modified })
+    Ok(Member { given, inner, is_link, kind, version, modified })
 }
 
 fn walk_error(error: walkdir::Error, root: &Path) -> Error {

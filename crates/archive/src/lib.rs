@@ -5,12 +5,16 @@
 
 mod chunk;
 mod error;
+mod filter;
 mod folder;
 mod inputs;
 mod link;
+#[cfg(target_os = "linux")]
+mod live;
 mod manifest;
 mod names;
 mod os;
+pub mod pages;
 mod selection;
 #[cfg(target_os = "linux")]
 mod source;
@@ -19,8 +23,11 @@ mod verify;
 
 pub use chunk::hash_chunk;
 pub use error::{At, Error};
+pub use filter::{Filter, Glob};
 pub use inputs::{Inputs, Keep, Layout};
-pub use manifest::{Entry, Header, Kind, Manifest};
+#[cfg(target_os = "linux")]
+pub use live::{LiveFile, LiveFolder};
+pub use manifest::{Entry, Header, Kind, Manifest, alignment_of};
 pub use names::{Renamed, System, folded_name};
 pub use os::THIS_SYSTEM;
 pub use selection::Selection;
@@ -29,6 +36,7 @@ pub use source::Source;
 pub use staging::Staging;
 pub use verify::{find_saved, refill, verify, verify_listed};
 
+use bytes::Bytes;
 use sealrun_protocol::{Hash, job::Payload, limits::MAX_INLINE_BYTES};
 use std::path::{Path, PathBuf};
 
@@ -60,8 +68,8 @@ pub struct Saved {
     pub files: Vec<Entry>,
     /// The files and streams whose own paths this system cannot hold.
     pub renamed: Vec<Renamed>,
-    /// The start of the archive, for [`verify_listed`].
-    pub listing: Vec<u8>,
+    /// The start of the archive, and of the hash of each of a tree's chunks, for [`verify_listed`].
+    pub listing: Bytes,
 }
 
 impl Saved {
@@ -69,10 +77,13 @@ impl Saved {
         let members = placed.manifest.members();
         let stream = |at: usize| dir.join(os::native_path(placed.path(at)));
         let [stdout, stderr] = [0, 1].map(|at| (members[at].len > 0).then(|| stream(at)));
-        let as_saved = |at: usize| Entry { path: placed.path(at).into(), ..members[at] };
+        let as_saved = |at: usize| match placed.path(at) {
+            path if *path == members[at].path => members[at].clone(),
+            path => Entry { path: Bytes::copy_from_slice(path), ..members[at] },
+        };
         let files = (manifest::STREAM_NAMES.len()..members.len()).map(as_saved).collect();
-        let (renamed, listing) = (placed.renamed(), placed.manifest.head().to_vec());
-        Self { stdout, stderr, files, renamed, listing }
+        let listing = placed.manifest.bytes.clone();
+        Self { stdout, stderr, files, renamed: placed.renamed(), listing }
     }
 }
 

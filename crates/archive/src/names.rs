@@ -135,7 +135,7 @@ impl Placement {
     pub fn renamed(&self) -> Vec<Renamed> {
         let renamed = self.saved().filter(|&member| self.path(member) != self.entry(member).path);
         let describe = |member: usize| Renamed {
-            path: self.entry(member).path.clone(),
+            path: self.entry(member).path.to_vec(),
             saved_as: self.mapped[member].0.clone(),
         };
         renamed.map(describe).collect()
@@ -256,7 +256,7 @@ fn follow(
             (_, Some((member, entry))) if entry.kind == Kind::Link => {
                 follow(manifest, member, hops, &mut |_, _| {})
             }
-            (_, found) => found.map(|(_, entry)| entry.path.clone()),
+            (_, found) => found.map(|(_, entry)| entry.path.to_vec()),
         };
     }
     place

@@ -1,17 +1,17 @@
-//! Some of a result's files, arranged as another job's inputs.
-//!
-//! They keep their paths under one folder, so that links between them hold and an index stays
-//! beside its file. Each parameter is a link to the folder that holds its file.
+//! Some of a result's files, as an archive of their own.
 
 use super::{
     link::names,
     manifest::{Entry, Found, Kind, Manifest, STREAM_NAMES, find, split},
+    names::Placement,
+    os::THIS_SYSTEM,
 };
-use crate::{Error, Staging};
-use sealrun_protocol::job::Params;
+use crate::{Error, Glob, Staging};
+use sealrun_protocol::{Hash, job::Params};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     ops::Range,
+    path::Path,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
@@ -21,57 +21,94 @@ const MAX_LINKS: usize = 40;
 
 pub struct Selection {
     pub manifest: Arc<Manifest>,
+    pub follows_links: bool,
+    is_whole: bool,
     /// Where each file is in the result, in order, and where it begins in `manifest`.
     moves: Vec<(Range<u64>, u64)>,
 }
 
 impl Selection {
-    /// `files` gives each parameter's path in `result`. A folder comes with all that is in it.
-    pub fn new(result: &Manifest, folder: &str, files: &Params) -> Result<Self, Error> {
+    pub(crate) fn whole(manifest: Arc<Manifest>) -> Self {
+        Self { moves: vec![(0..manifest.len(), 0)], manifest, follows_links: false, is_whole: true }
+    }
+
+    /// Under their own paths. Each pattern must match something.
+    pub(crate) fn matching(result: &Arc<Manifest>, globs: &[Glob]) -> Result<Self, Error> {
+        let mut picker = Picker::new(result);
+        for glob in globs {
+            let mut is_met = picker.pick(glob.as_path()).is_some();
+            for entry in result.members().iter().filter(|entry| glob.matches(&entry.path)) {
+                picker.pick(&entry.path);
+                is_met = true;
+            }
+            is_met.then_some(()).ok_or_else(|| Error::Missing(glob.to_string()))?;
+        }
+        // An empty stream gets no file.
+        picker.picked.retain(|&at| at >= STREAM_NAMES.len() || result.members()[at].len > 0);
+        // A second copy of a million names is costly.
+        if picker.picked.len() == result.files().len()
+            && result.streams().iter().all(Range::is_empty)
+        {
+            return Ok(Self {
+                follows_links: picker.has_links(),
+                is_whole: false,
+                ..Self::whole(result.clone())
+            });
+        }
+        picker.arrange(b"", Vec::new())
+    }
+
+    /// As a job's inputs. `files` gives each parameter's path in `result`.
+    ///
+    /// They keep their paths under one folder, so that links between them hold and an index stays
+    /// beside its file. Each parameter is a link to the folder that holds its file.
+    pub(crate) fn new(result: &Manifest, folder: &str, files: &Params) -> Result<Self, Error> {
         let under = |path: Option<&[u8]>| match path {
             Some(path) => [folder.as_bytes(), b"/", path].concat(),
             None => folder.into(),
         };
-        let root = Entry { path: under(None), kind: Kind::Folder, len: 0 };
-        let mut found = BTreeMap::from([(root.path.clone(), (Found::from(root), None))]);
-        let mut picker = Picker { result, picked: BTreeSet::new(), opened: BTreeSet::new() };
+        let root = Entry { path: under(None).into(), kind: Kind::Folder, len: 0 };
+        let (mut added, mut picker) = (vec![Found::from(root)], Picker::new(result));
         for (param, path) in files {
             picker.pick(path.as_bytes()).ok_or_else(|| Error::Missing(path.clone()))?;
             let link = Found::link(param.as_bytes().into(), under(split(path.as_bytes()).0));
-            found.insert(link.entry.path.clone(), (link, None));
+            added.push(link);
         }
-        for member in picker.picked {
-            let old = &result.members()[member];
-            let entry = Entry { path: under(Some(&old.path)), ..*old };
-            let rank = result.detail(member).map(|it| Duration::from_secs(it.rank.into()));
-            let (target, modified) = (result.target(member).into(), rank.map(|it| UNIX_EPOCH + it));
-            found.insert(entry.path.clone(), (Found { entry, target, modified }, Some(member)));
-        }
-        let (found, members): (Vec<Found>, Vec<_>) = found.into_values().unzip();
-        let manifest = Manifest::local([0, 0], found)?;
-        let places = (STREAM_NAMES.len()..).map(|new| manifest.span(new).start);
-        let moves = members.into_iter().zip(places).filter_map(|(old, to)| Some((old?, to)));
-        let mut moves = Vec::from_iter(moves.map(|(old, to)| (result.span(old), to)));
-        moves.retain(|(from, _)| !from.is_empty());
-        moves.sort_by_key(|(from, _)| from.start);
-        Ok(Self { manifest: manifest.into(), moves })
+        picker.arrange(&under(Some(b"")), added)
     }
 
-    /// The bytes of the result that it needs.
-    pub fn spans(&self) -> impl Iterator<Item = Range<u64>> {
-        self.moves.iter().map(|(from, _)| from.clone())
+    /// Whether it needs any of this stretch of the result.
+    pub fn needs(&self, span: Range<u64>) -> bool {
+        self.moves_from(span.start).first().is_some_and(|(from, _)| from.start < span.end)
+    }
+
+    /// Opens its partial files in `dir`. `content` is the result's.
+    pub fn stage(&self, dir: &Path, content: Hash) -> Result<Staging, Error> {
+        let pick = (!self.is_whole).then(|| Hash::of(self.manifest.head()));
+        Staging::open_as(dir, (content, pick), Placement::new(self.manifest.clone(), THIS_SYSTEM))
+    }
+
+    /// Reads back a stretch of the result. Returns false unless it has all of that.
+    pub fn read_at(&self, staging: &Staging, bytes: &mut [u8], offset: u64) -> bool {
+        self.moves_from(offset).first().is_some_and(|(from, to)| {
+            let is_inside = from.start <= offset && offset + bytes.len() as u64 <= from.end;
+            is_inside && staging.read_at(bytes, to + (offset - from.start)).is_ok()
+        })
     }
 
     /// Writes what it needs of a stretch of the result.
     pub fn write_at(&self, staging: &Staging, bytes: &[u8], offset: u64) -> Result<(), Error> {
         let end = offset + bytes.len() as u64;
-        let first = self.moves.partition_point(|(from, _)| from.end <= offset);
-        for (from, to) in self.moves[first..].iter().take_while(|(from, _)| from.start < end) {
+        for (from, to) in self.moves_from(offset).iter().take_while(|(from, _)| from.start < end) {
             let (start, stop) = (from.start.max(offset), from.end.min(end));
             let part = &bytes[(start - offset) as usize..(stop - offset) as usize];
             staging.write_at(part, to + (start - from.start))?;
         }
         Ok(())
+    }
+
+    fn moves_from(&self, offset: u64) -> &[(Range<u64>, u64)] {
+        &self.moves[self.moves.partition_point(|(from, _)| from.end <= offset)..]
     }
 }
 
@@ -82,11 +119,47 @@ struct Picker<'a> {
     opened: BTreeSet<Vec<u8>>,
 }
 
-impl Picker<'_> {
+impl<'a> Picker<'a> {
+    fn new(result: &'a Manifest) -> Self {
+        Self { result, picked: BTreeSet::new(), opened: BTreeSet::new() }
+    }
+
+    fn has_links(&self) -> bool {
+        self.picked.iter().any(|&member| self.result.members()[member].kind == Kind::Link)
+    }
+
+    /// Puts what is picked under `prefix`, beside the `added` entries.
+    fn arrange(self, prefix: &[u8], added: Vec<Found>) -> Result<Selection, Error> {
+        let (result, members) = (self.result, self.result.members());
+        let follows_links = self.has_links();
+        let describe = |member: usize| {
+            let entry =
+                Entry { path: [prefix, &members[member].path].concat().into(), ..members[member] };
+            let rank = result.rank(member).map(|it| Duration::from_secs(it.into()));
+            let (target, modified) = (result.target(member).into(), rank.map(|it| UNIX_EPOCH + it));
+            Found { entry, target, modified }
+        };
+        let mut found = Vec::from_iter(self.picked.iter().copied().map(describe).chain(added));
+        found.sort_unstable_by(|one, other| one.entry.path.cmp(&other.entry.path));
+        let manifest = Manifest::local(found)?;
+        let place = |member: usize| {
+            let new = find(manifest.files(), &[prefix, &members[member].path].concat());
+            (
+                result.span(member),
+                manifest.span(STREAM_NAMES.len() + new.expect("it is listed")).start,
+            )
+        };
+        let moves = self.picked.into_iter().filter(|&it| members[it].len > 0).map(place).collect();
+        Ok(Selection { manifest: manifest.into(), follows_links, is_whole: false, moves })
+    }
+
     /// `None` if the path leads nowhere. A link inside a folder may.
     fn pick(&mut self, path: &[u8]) -> Option<()> {
         let mut reached = vec![self.walk(path)?];
         while let Some(mut prefix) = reached.pop() {
+            if self.member(&prefix).is_some_and(|it| self.result.members()[it].kind.is_file()) {
+                continue;
+            }
             prefix.extend((!prefix.is_empty()).then_some(b'/'));
             if !self.opened.insert(prefix.clone()) {
                 continue;
@@ -142,7 +215,8 @@ mod tests {
     use super::*;
 
     fn result() -> Manifest {
-        let entry = |path: &str, kind, len| Found::from(Entry { path: path.into(), kind, len });
+        let entry =
+            |path: &'static str, kind, len| Found::from(Entry { path: path.into(), kind, len });
         let link = |path: &str, target: &str| Found::link(path.into(), target.into());
         let found = vec![
             entry("a", Kind::Folder, 0),
@@ -161,7 +235,7 @@ mod tests {
     fn select(path: &str) -> Result<(Vec<String>, u64), Error> {
         let selection = Selection::new(&result(), ".s", &[("p".into(), path.into())].into())?;
         let paths = selection.manifest.files().iter().map(|it| it.as_path().display().to_string());
-        Ok((paths.collect(), selection.spans().map(|span| span.end - span.start).sum()))
+        Ok((paths.collect(), selection.moves.iter().map(|(span, _)| span.end - span.start).sum()))
     }
 
     #[test]

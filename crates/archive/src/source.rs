@@ -7,8 +7,8 @@ mod links;
 use super::{
     folder::Folder,
     manifest::{
-        Entry, Found, Header, Kind, MAX_LISTING_BYTES, MAX_PATH_BYTES, Manifest, Overlap,
-        STREAM_NAMES,
+        ENTRY_BYTES, Entry, Found, Header, Kind, MAX_ENTRIES, MAX_LISTING_BYTES, MAX_PATH_BYTES,
+        Manifest, Overlap, STREAM_NAMES,
     },
 };
 use crate::{At, Error};
@@ -17,7 +17,7 @@ use rustix::{
     fs::{Mode, OFlags, SeekFrom, seek},
     io::Errno,
 };
-use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
+use sealrun_protocol::limits::MAX_TREE_BYTES;
 use sealrun_storage::direct::BLOCK_BYTES;
 use std::{
     collections::HashMap,
@@ -35,8 +35,6 @@ use std::{
 
 /// How many entries of one sort a note names.
 const NAMED: usize = 5;
-/// The most that an entry takes in a listing, apart from its path and its target.
-const ENTRY_BYTES: usize = 17;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
 pub struct Source {
@@ -90,7 +88,7 @@ impl Source {
             found: Vec::new(),
             listing_room: MAX_LISTING_BYTES,
             content_room: limit,
-            archive_room: MAX_PAYLOAD_BYTES - Header::BYTES as u64 - 2 * BLOCK,
+            archive_room: MAX_TREE_BYTES - Header::BYTES as u64 - 2 * BLOCK,
             is_hollow,
             left_out: Names::default(),
             outer_links: Names::default(),
@@ -103,7 +101,7 @@ impl Source {
             Err(error) => walk.unreadable(b".", error).at(root)?,
         }
         let Walk { mut found, left_out, outer_links, specials, .. } = walk;
-        found.sort_by(|a, b| a.entry.path.cmp(&b.entry.path));
+        found.sort_unstable_by(|a, b| a.entry.path.cmp(&b.entry.path));
         let is_whole = left_out.count == 0;
         let notes = [
             left_out.note("not delivered:"),
@@ -159,6 +157,11 @@ impl Source {
             let read = folder.read(&path).and_then(|file| file.read_exact_at(part, offset));
             read.at(self.root.join(OsStr::from_bytes(&path)))
         })
+    }
+
+    /// One call covers any number of files.
+    pub fn sync(&self) -> Result<(), Error> {
+        sealrun_storage::sync_file_system(&self.root).at(&self.root)
     }
 
     /// How many bytes from `offset` on have no blocks that [`Self::release`] can give back.
@@ -385,7 +388,7 @@ impl Walk {
         let taken = len.saturating_add(listed as u64 + BLOCK.min(len / 64));
         let why_not = if path.len().max(found.target.len()) > MAX_PATH_BYTES {
             "its path is too long"
-        } else if listed > self.listing_room {
+        } else if listed > self.listing_room || self.found.len() == MAX_ENTRIES {
             "too many names"
         } else if len > self.content_room || taken > self.archive_room {
             "over the size limit"

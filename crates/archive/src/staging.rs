@@ -19,7 +19,10 @@ use std::{
     fs::{File, TryLockError},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -29,6 +32,8 @@ const LISTING: &[u8] = b"listing";
 pub struct Staging {
     /// Whether any of the contents may be on the disk already.
     pub resumed: bool,
+    /// The files need not survive a crash, so they are not synced.
+    pub is_scratch: bool,
     manifest: Arc<Manifest>,
     placement: Placement,
     content: Hash,
@@ -39,6 +44,9 @@ pub struct Staging {
     _unforked: sealrun_storage::os::Unforked,
     /// Locked.
     stage: Folder,
+    stage_name: String,
+    /// Other content has one of the names, so the partial files are not worth keeping.
+    is_refused: AtomicBool,
     /// For each member, whether it is already under its final name. It is then only compared.
     in_place: Vec<bool>,
     /// For each member, whether its partial file may hold bytes that the caller counts on.
@@ -51,17 +59,24 @@ impl Staging {
 
     /// `content` names the archive, so that a later call finds the same partial files.
     pub fn open(dir: &Path, content: Hash, manifest: Arc<Manifest>) -> Result<Self, Error> {
-        Self::open_as(dir, content, Placement::new(manifest, THIS_SYSTEM))
+        Self::open_as(dir, (content, None), Placement::new(manifest, THIS_SYSTEM))
     }
 
-    pub(crate) fn open_as(dir: &Path, content: Hash, placement: Placement) -> Result<Self, Error> {
+    /// With a `pick`, the members are only some of that archive's.
+    pub(crate) fn open_as(
+        dir: &Path,
+        (content, pick): (Hash, Option<Hash>),
+        placement: Placement,
+    ) -> Result<Self, Error> {
+        let suffix = pick.map(|pick| format!("-{pick:.32}")).unwrap_or_default();
+        let stage_name = stage_name(content) + &suffix;
         let manifest = placement.manifest.clone();
         std::fs::create_dir_all(dir).at(dir)?;
         let root = Folder::open(dir).at(dir)?;
-        let stage =
-            lock(&root, &stage_name(content)).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
+        let stage = lock(&root, &stage_name).at(dir)?.ok_or_else(|| Error::Busy(dir.into()))?;
         let mut staging = Self {
             resumed: false,
+            is_scratch: false,
             begun: manifest.members().iter().map(|_| Mutex::default()).collect(),
             manifest,
             placement,
@@ -71,6 +86,8 @@ impl Staging {
             #[cfg(unix)]
             _unforked: stage.unforked(),
             stage,
+            stage_name,
+            is_refused: false.into(),
             in_place: Vec::new(),
         };
         staging.in_place = (0..staging.manifest.members().len())
@@ -83,11 +100,6 @@ impl Staging {
             staging.drop_cached_bytes();
         }
         Ok(staging)
-    }
-
-    /// Deletes the partial files.
-    pub fn clear(&self) -> Result<(), Error> {
-        self.stage.clear().at(&self.dir)
     }
 
     pub fn open_when_free(
@@ -122,7 +134,7 @@ impl Staging {
                 let mut there = Scratch::new(part.len());
                 self.read(member, &mut there, offset).at(&path)?;
                 if *there != *part {
-                    return Err(Error::Exists(path));
+                    return Err(self.refuse(member));
                 }
             } else {
                 let file = self.partial(member, true);
@@ -150,11 +162,11 @@ impl Staging {
             self.write_whole(name.as_bytes(), target).at(self.path(member))?;
         }
         let written = files.chain(links).map(|at| self.stage.reopen(at.to_string().as_bytes()));
-        // A second sync would succeed without writing what this one has lost.
-        self.root
-            .sync_files(members.len(), written)
-            .inspect_err(|_| _ = self.clear())
-            .at(&self.dir)?;
+        if !self.is_scratch {
+            // A second sync would succeed without writing what this one has lost.
+            let synced = self.root.sync_files(members.len(), written);
+            synced.inspect_err(|_| _ = self.stage.clear()).at(&self.dir)?;
+        }
         // Whoever put a file in its place may not have synced it, or its name.
         let saved = (0..members.len()).filter(|&at| self.placement.is_saved(at));
         for at in saved.clone().filter(|&at| self.in_place[at] && members[at].kind.is_file()) {
@@ -162,9 +174,7 @@ impl Staging {
         }
         // A name may have been taken during the download.
         for &member in &new {
-            if self.is_in_place(member)? && members[member].kind != Kind::Folder {
-                return Err(Error::Exists(self.path(member)));
-            }
+            self.check_taken(member)?;
         }
         self.save_listing().at(&self.dir)?;
         // Links come last, so that a file system that has none still gets the files.
@@ -172,19 +182,71 @@ impl Staging {
         for &member in &new {
             match self.place(member) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    return Err(Error::Exists(self.path(member)));
+                    self.check_taken(member)?.then_some(()).ok_or(error).at(self.path(member))?;
                 }
                 result => result.at(self.path(member))?,
             }
         }
         let parents = BTreeSet::from_iter(saved.map(|at| split(self.placement.path(at)).0));
-        self.root.sync_folders(members.len(), parents.iter().copied()).at(&self.dir)?;
-        self.clear()?;
+        if !self.is_scratch {
+            self.root.sync_folders(members.len(), parents.iter().copied()).at(&self.dir)?;
+        }
+        self.stage.clear().at(&self.dir)?;
+        if self.stage_name == stage_name(self.content) {
+            let _ = self.remove_stages_of_picks();
+        }
         if !self.root.is_at(&self.dir).at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced during the download"))
                 .at(&self.dir);
         }
         Ok(Saved::at(&self.dir, &self.placement))
+    }
+
+    /// Returns whether a new member's name has been taken meanwhile. That is an error unless the
+    /// content is the same, as when another process has saved a part of the same archive.
+    fn check_taken(&self, member: usize) -> Result<bool, Error> {
+        let is_taken = self.is_in_place(member)?;
+        if is_taken && self.manifest.members()[member].kind.is_file() {
+            if !self.matches_partial(member).at(self.path(member))? {
+                return Err(self.refuse(member));
+            }
+            self.root.sync_found(self.placement.path(member)).at(self.path(member))?;
+        }
+        Ok(is_taken)
+    }
+
+    fn matches_partial(&self, member: usize) -> io::Result<bool> {
+        let found = self.root.read(self.placement.path(member))?;
+        for chunk in self.manifest.chunks_of(member) {
+            let offset = chunk.start - self.manifest.span(member).start;
+            let [mut own, mut other] =
+                [(); 2].map(|()| Scratch::new((chunk.end - chunk.start) as usize));
+            self.read(member, &mut own, offset)?;
+            direct::read_at(&found, &mut other, offset)?;
+            if *own != *other {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Once a whole archive is saved, nothing will resume an abandoned download of a part of it.
+    fn remove_stages_of_picks(&self) -> io::Result<()> {
+        let prefix = format!("{}-", self.stage_name);
+        for name in self.root.names()?.flatten().filter(|it| it.starts_with(prefix.as_bytes())) {
+            let mut stage = self.root.folder(&name)?;
+            if stage.try_lock().is_ok() {
+                let removed = stage.clear().and_then(|()| self.root.remove_folder(&name));
+                stage.unlock();
+                removed?;
+            }
+        }
+        Ok(())
+    }
+
+    fn refuse(&self, member: usize) -> Error {
+        self.is_refused.store(true, Relaxed);
+        Error::Exists(self.path(member))
     }
 
     /// Lets a folder be verified although it does not show every name, link or execute bit.
@@ -208,7 +270,7 @@ impl Staging {
     fn is_in_place(&self, member: usize) -> Result<bool, Error> {
         match self.placement.resembles(&self.root, member) {
             Ok(true) => Ok(true),
-            Ok(false) => Err(Error::Exists(self.path(member))),
+            Ok(false) => Err(self.refuse(member)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             Err(error) => Err(error).at(self.path(member)),
         }
@@ -220,7 +282,7 @@ impl Staging {
     fn date(&self) -> io::Result<()> {
         let members = self.manifest.members().iter().enumerate();
         let files = members.filter(|(at, it)| it.kind.is_file() && self.placement.is_saved(*at));
-        let rank = |(at, _)| Some((self.manifest.detail(at)?.rank, self.in_place[at], at));
+        let rank = |(at, _)| Some((self.manifest.rank(at)?, self.in_place[at], at));
         let mut ranked = Vec::from_iter(files.filter_map(rank));
         ranked.sort_unstable();
         let new = ranked.iter().find(|(_, is_in_place, _)| !is_in_place);
@@ -315,15 +377,18 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
+        if *self.is_refused.get_mut() {
+            let _ = self.stage.clear();
+        }
         // This fails, as it should, while there are partial files to resume from.
-        let _ = self.root.remove_folder(stage_name(self.content).as_bytes());
+        let _ = self.root.remove_folder(self.stage_name.as_bytes());
         self.stage.unlock();
     }
 }
 
 pub(super) const STAGE_PREFIX: &str = ".sealrun-partial-";
 
-/// An archive cannot hold a file of this name, which depends on its own hash.
+/// No name in an archive can begin with this, which depends on the archive's own hash.
 pub(super) fn stage_name(content: Hash) -> String {
     format!("{STAGE_PREFIX}{content:.32}")
 }

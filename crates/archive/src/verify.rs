@@ -4,18 +4,21 @@ use super::{
     folder::Folder,
     manifest::{
         Entry, Found, Header, Kind, MAX_LISTING_BYTES, Manifest, Overlap, STREAM_NAMES, find,
-        free_name,
+        free_name, mark_of,
     },
     names::{Placement, System},
     os::{THIS_SYSTEM, native_path},
+    pages::Content,
     staging::{listing_name, stage_name},
 };
 use crate::{At, Error, Saved, hash_chunk};
 use sealrun_protocol::{
+    Hash,
     blob::Shape,
     job::{Blob, Payload},
+    tree::Tree,
 };
-use sealrun_storage::direct;
+use sealrun_storage::direct::{self, Scratch};
 use std::{
     io::{self, Read},
     path::Path,
@@ -24,41 +27,40 @@ use std::{
 
 /// Checks, with no network, that `dir` holds what unpacking `payload` saves. Returns its files.
 ///
-/// A blob's listing is not in the signed bytes, so its folder must hold nothing else, unless you
-/// have the listing for [`verify_listed`] or it was saved in the folder.
+/// A large result's listing is not in the signed bytes, so its folder must hold nothing else,
+/// unless you have the listing for [`verify_listed`] or it was saved in the folder.
 pub fn verify(payload: &Payload, dir: &Path) -> Result<Vec<Entry>, Error> {
     let root = Folder::open(dir).at(dir)?;
-    match payload {
-        Payload::Inline(bytes) => verify_inline(bytes, &root),
-        Payload::Blob(blob) => {
-            if let Ok(file) = root.read(listing_name(payload.content()).as_bytes()) {
-                let (mut listing, limit) = (Vec::new(), Header::BYTES + MAX_LISTING_BYTES);
-                file.take(limit as u64).read_to_end(&mut listing).at(dir)?;
-                return verify_listed(blob, &listing, dir);
-            }
-            // Another process may be fetching the same result into this folder.
-            let stage = stage_name(payload.content());
-            let found = list(&root, |path| path != stage.as_bytes());
-            let as_found = |manifest| Placement::new(Arc::new(manifest), System::Linux);
-            verify_blob(blob, &root, readings(&found.at(dir)?).map(as_found))
-        }
+    if let Payload::Inline(bytes) = payload {
+        return verify_listed(payload, bytes, dir);
+    } else if let Ok(file) = root.read(listing_name(payload.content()).as_bytes()) {
+        let (mut listing, limit) = (Vec::new(), Header::BYTES + MAX_LISTING_BYTES);
+        file.take(limit as u64).read_to_end(&mut listing).at(dir)?;
+        return verify_listed(payload, &listing, dir);
     }
+    // Another process may be fetching the same result, or a part of it, into this folder.
+    let stage = stage_name(payload.content());
+    let found = list(&root, |path| !path.starts_with(stage.as_bytes())).at(dir)?;
+    let mut closest = None::<Mismatch>;
+    for manifest in readings(&found).filter(|manifest| manifest.len() == payload.size()) {
+        let placed = Placement::new(Arc::new(manifest), System::Linux);
+        let Some(mismatch) = compare(payload, &placed, &root)? else { return Ok(files(placed)) };
+        closest = closest.filter(|it| it.chunk >= mismatch.chunk).or(Some(mismatch));
+    }
+    let unlike = "files are missing, added, renamed or of another size";
+    Err(Error::Differs(closest.map_or(unlike.into(), |it| it.why)))
 }
 
 /// Checks the files that [`Saved::listing`](super::Saved::listing) names, and ignores any others.
 ///
 /// The listing needs no trust, since the signed hashes cover it.
-pub fn verify_listed(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Vec<Entry>, Error> {
-    find_saved(blob, listing, dir)?;
-    Ok(Manifest::decode(listing, blob.len)?.into_files())
+pub fn verify_listed(payload: &Payload, listing: &[u8], dir: &Path) -> Result<Vec<Entry>, Error> {
+    verified_placement(payload, listing, dir).map(files)
 }
 
-/// Like [`verify_listed`], and gives what saving the blob there gave.
-pub fn find_saved(blob: &Blob, listing: &[u8], dir: &Path) -> Result<Saved, Error> {
-    let (root, manifest) = (Folder::open(dir).at(dir)?, Manifest::decode(listing, blob.len)?);
-    let placed = find_placement(manifest, &root)?;
-    let saved = Saved::at(dir, &placed);
-    verify_blob(blob, &root, [placed].into_iter()).map(|_| saved)
+/// Like [`verify_listed`], and gives what saving the payload there gave.
+pub fn find_saved(payload: &Payload, listing: &[u8], dir: &Path) -> Result<Saved, Error> {
+    verified_placement(payload, listing, dir).map(|placed| Saved::at(dir, &placed))
 }
 
 /// Puts the contents of an inline archive, of which the listing is intact, back from where it was saved.
@@ -74,8 +76,39 @@ pub fn refill(bytes: &mut [u8], dir: &Path) -> Result<Saved, Error> {
     Ok(Saved::at(dir, &placed))
 }
 
-fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
-    let placed = find_placement(Manifest::decode(bytes, bytes.len() as u64)?, root)?;
+/// The first chunk that is known to differ from the signed one, and what to tell a person.
+struct Mismatch {
+    chunk: u32,
+    why: String,
+}
+
+fn verified_placement(payload: &Payload, listing: &[u8], dir: &Path) -> Result<Placement, Error> {
+    let root = Folder::open(dir).at(dir)?;
+    let manifest = match payload {
+        Payload::Inline(bytes) => Manifest::decode(bytes, payload.size())?,
+        _ => Manifest::decode_marked(listing, payload.size())?,
+    };
+    let placed = find_placement(manifest, &root)?;
+    compare(payload, &placed, &root)?.map_or(Ok(placed), |it| Err(Error::Differs(it.why)))
+}
+
+fn files(placed: Placement) -> Vec<Entry> {
+    Arc::into_inner(placed.manifest).expect("nothing else has it").into_files()
+}
+
+fn compare(
+    payload: &Payload,
+    placed: &Placement,
+    root: &Folder,
+) -> Result<Option<Mismatch>, Error> {
+    match payload {
+        Payload::Inline(bytes) => compare_inline(bytes, placed, root).map(|()| None),
+        Payload::Blob(blob) => compare_blob(blob, placed, root),
+        Payload::Tree(tree) => compare_tree(tree, placed, root),
+    }
+}
+
+fn compare_inline(bytes: &[u8], placed: &Placement, root: &Folder) -> Result<(), Error> {
     for Overlap { member, part, .. } in placed.manifest.overlaps(0, bytes.len()) {
         let (path, mut there) = (placed.path(member), vec![0; part.len()]);
         let read = root.read(path).and_then(|file| direct::read_at(&file, &mut there, 0));
@@ -83,7 +116,53 @@ fn verify_inline(bytes: &[u8], root: &Folder) -> Result<Vec<Entry>, Error> {
             return Err(differs(path));
         }
     }
-    Ok(placed.manifest.files().to_vec())
+    Ok(())
+}
+
+fn compare_blob(blob: &Blob, placed: &Placement, root: &Folder) -> Result<Option<Mismatch>, Error> {
+    let (shape, manifest) = (Shape::of(blob)?, &placed.manifest);
+    for (chunk, signed) in (0..).zip(&blob.chunks) {
+        let hash = hash_chunk(shape, chunk, |bytes, offset| {
+            manifest.assemble(bytes, offset, |member, part, offset| {
+                let path = placed.path(member);
+                let file = root.read(path);
+                file.and_then(|file| direct::read_at(&file, part, offset)).at(native_path(path))
+            })
+        })?;
+        if hash != *signed {
+            let span = shape.span(shape.pieces_of(chunk));
+            let suspects = manifest.overlaps(span.start, (span.end - span.start) as usize).take(5);
+            let names: Vec<_> = suspects.map(|o| native_path(placed.path(o.member))).collect();
+            let why = format!("chunk {chunk} has changed; it holds part of {names:?}");
+            return Ok(Some(Mismatch { chunk, why }));
+        }
+    }
+    Ok(None)
+}
+
+/// Only the signed content decides. The marks, which nobody vouches for, say which file to suspect.
+fn compare_tree(tree: &Tree, placed: &Placement, root: &Folder) -> Result<Option<Mismatch>, Error> {
+    let manifest = &placed.manifest;
+    let (mut content, mut marks, mut suspect) = (Content::default(), manifest.marks().iter(), None);
+    for member in placed.saved().filter(|&member| manifest.members()[member].len > 0) {
+        let (path, start) = (placed.path(member), manifest.span(member).start);
+        let file = root.read(path).at(native_path(path))?;
+        for chunk in manifest.chunks_of(member) {
+            let mut bytes = Scratch::new((chunk.end - chunk.start) as usize);
+            direct::read_at(&file, &mut bytes, chunk.start - start).at(native_path(path))?;
+            let hash = Hash::of(&bytes);
+            content.push(hash);
+            suspect = suspect.or(marks.next().filter(|&&it| it != mark_of(hash)).map(|_| path));
+        }
+    }
+    match suspect {
+        _ if content.finish(manifest) == tree.content => Ok(None),
+        Some(path) => Err(differs(path)),
+        None => {
+            let why = "a file's name, contents or mode has changed, or the files' order in time";
+            Ok(Some(Mismatch { chunk: 0, why: why.into() }))
+        }
+    }
 }
 
 /// The names under which the folder has every member, with its kind and length.
@@ -124,43 +203,6 @@ fn list(root: &Folder, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<Vec<Foun
     }
     all.sort_by(|a, b| a.entry.path.cmp(&b.entry.path));
     Ok(all)
-}
-
-fn verify_blob(
-    blob: &Blob,
-    root: &Folder,
-    readings: impl Iterator<Item = Placement>,
-) -> Result<Vec<Entry>, Error> {
-    let shape = Shape::of(blob)?;
-    let mut closest = None;
-    for placed in readings.filter(|placed| placed.manifest.len() == blob.len) {
-        let manifest = &placed.manifest;
-        let mut bad = None;
-        for (chunk, signed) in (0..).zip(&blob.chunks) {
-            let hash = hash_chunk(shape, chunk, |bytes, offset| {
-                manifest.assemble(bytes, offset, |member, part, offset| {
-                    let path = placed.path(member);
-                    let file = root.read(path);
-                    file.and_then(|file| direct::read_at(&file, part, offset)).at(native_path(path))
-                })
-            })?;
-            if hash != *signed {
-                bad = Some(chunk);
-                break;
-            }
-        }
-        let Some(chunk) = bad else { return Ok(manifest.files().to_vec()) };
-        if closest.as_ref().is_none_or(|(furthest, _)| chunk > *furthest) {
-            closest = Some((chunk, placed));
-        }
-    }
-    let Some((chunk, placed)) = closest else {
-        return Err(Error::Differs("files are missing, added, renamed or of another size".into()));
-    };
-    let span = shape.span(shape.pieces_of(chunk));
-    let suspects = placed.manifest.overlaps(span.start, (span.end - span.start) as usize).take(5);
-    let names: Vec<_> = suspects.map(|o| native_path(placed.path(o.member))).collect();
-    Err(Error::Differs(format!("chunk {chunk} has changed; it holds part of {names:?}")))
 }
 
 fn differs(path: &[u8]) -> Error {

@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::commands::jobs::{self, Delivery, Reference, Request, TimeLimit};
 use crate::commands::{
-    batch, doctor, explain_fleet_lock, fleet, history, identity, proof, with_client,
+    batch, doctor, explain_fleet_lock, fleet, history, identity, proof, sets, with_client,
     with_client_for, with_relay_for, workers,
 };
 use crate::failure;
@@ -100,27 +100,30 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
         delivery: Delivery,
     },
     /// Send a job if it is pending, and save its files once it has ended. A broken download resumes
-    #[command(after_help = "Example:\n  sealrun fetch seq/FC8812 --out FC8812")]
+    #[command(
+        after_help = "Examples:\n  sealrun fetch seq/FC8812 --out FC8812\n  sealrun fetch seq/FC8812 --out qc --only 'Reports/*.html'"
+    )]
     Fetch {
         #[command(flatten)]
         job: Reference,
         /// Save the job's files, and its standard output and error, in this folder
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        /// Save only these files or folders, which may have *, ?, […] and **. That does not collect
+        /// the result
+        #[arg(long, value_name = "GLOB", num_args = 1..)]
+        only: Vec<sealrun_client::Glob>,
         #[command(flatten)]
         limit: TimeLimit,
     },
-    /// Stop a job, or keep it from starting, and wait for the worker's signed answer
-    #[command(after_help = "Example:\n  sealrun cancel seq/FC8812 --wait 1m")]
-    Cancel {
-        #[command(flatten)]
-        job: Reference,
-        #[command(flatten)]
-        limit: TimeLimit,
-        /// If the worker is off, return once its mirrors have the cancel, as for a job that was left
-        #[arg(long)]
-        leave: bool,
-    },
+    /// Stop jobs, or keep them from starting, and wait for the workers' signed answers
+    ///
+    /// Each worker cancels its jobs at once, so none starts in the place of another.
+    #[command(after_help = "\
+Examples:
+  sealrun cancel seq/FC8812 --wait 1m
+  sealrun cancel seq/FC8812 seq/FC8813 seq/FC8814 --queued")]
+    Cancel(sets::Cancel),
     /// Send every request of this home that has no receipt, and wait for the receipts
     ///
     /// `sealrun jobs --open` lists them as pending. Cancel those that you no longer want first.
@@ -129,14 +132,10 @@ A sheet is CSV or TSV with a column for each parameter, or JSON lines:
     ///
     /// `sealrun jobs --worker W --open` lists them. Cancel any that you did not send.
     #[command(after_help = "Example:\n  sealrun release seq/FC8812")]
-    Release {
-        /// A job's ID, a unique prefix of one, or WORKER/KEY
-        #[arg(required = true, value_name = "JOB")]
-        jobs: Vec<String>,
-    },
-    /// Give up a job's result, on the worker and its mirrors. Its key stays spent
-    #[command(after_help = "Example:\n  sealrun delete seq/FC8812")]
-    Delete(Reference),
+    Release(sets::References),
+    /// Give up jobs' results, on the worker and its mirrors. Their keys stay spent
+    #[command(after_help = "Example:\n  sealrun delete seq/FC8812 seq/FC8813")]
+    Delete(sets::References),
     /// Print what a job has written so far
     #[command(after_help = "Example:\n  sealrun logs seq/FC8812 -f")]
     Logs {
@@ -269,21 +268,23 @@ impl Cli {
             Command::Wait { job, delivery } => {
                 with_client_for(wait, async |c| jobs::wait(c, job, delivery, format).await).await
             }
-            Command::Fetch { job, out, limit } => {
-                with_client_for(wait, async |c| jobs::fetch(c, job, out, limit, format).await).await
+            Command::Fetch { job, out, only, limit } => {
+                with_client_for(wait, async |c| {
+                    jobs::fetch(c, job, (out, only), limit, format).await
+                })
+                .await
             }
-            Command::Cancel { job, limit, leave } => {
-                with_client_for(wait, async |c| jobs::cancel(c, job, (limit, leave), format).await)
-                    .await
+            Command::Cancel(args) => {
+                with_client_for(wait, async |c| sets::cancel(c, args, format).await).await
             }
             Command::Resume(limit) => {
                 with_client_for(wait, async |c| jobs::resume(c, limit, format).await).await
             }
-            Command::Release { jobs } => {
+            Command::Release(sets::References { jobs }) => {
                 with_client(async |c| jobs::release(c, jobs, format).await).await.map(done)
             }
-            Command::Delete(job) => {
-                with_client(async |c| jobs::delete(c, job, format).await).await.map(done)
+            Command::Delete(set) => {
+                with_client(async |c| sets::delete(c, set, format).await).await.map(done)
             }
             Command::Logs { job, follow, tail } => {
                 with_client(async |c| jobs::logs(c, job, follow, tail, format).await)

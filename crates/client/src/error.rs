@@ -48,8 +48,16 @@ pub enum Error {
     PartlySent { sent: std::collections::BTreeMap<usize, JobId>, cause: Box<Error> },
     #[error("{0:?} names no file; write another job's file as sealrun://WORKER/KEY/PATH")]
     BadFileUrl(String),
+    #[error("nothing was sent to replace a job: {0}")]
+    BadReplace(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]
     BadSource { name: String, why: String },
+    #[error("the parameter {0} is given twice. Nothing was sent; give it once")]
+    GivenTwice(String),
+    #[error(
+        "a job takes at most 10,000 files for a parameter, or from other jobs, with 1 MiB of paths; give folders, or join them in two steps"
+    )]
+    TooManyFiles,
     #[error(
         "it was not sent, since it cannot take files from {0}: no job has that key so far. Submit \
          that job first, or give its whole ID if it has no key, or one with a '/'"
@@ -213,6 +221,9 @@ impl Error {
             | Self::BadSource { .. }
             | Self::NoSourceKey(_)
             | Self::SourceCycle => "bad_source",
+            Self::GivenTwice(_) => "usage",
+            Self::TooManyFiles => "too_large",
+            Self::BadReplace(_) => "bad_replace",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",
             Self::KeyHeld { .. } => "key_held",
@@ -251,6 +262,7 @@ impl Error {
             self,
             Self::Plan(
                 PlanError::Elsewhere { .. }
+                    | PlanError::MayBeReplaced { .. }
                     | PlanError::TwoWorkers(_)
                     | PlanError::Taken { .. }
                     | PlanError::Unanswered(_)
@@ -317,6 +329,7 @@ fn files_code(error: &sealrun_archive::Error) -> &'static str {
         Version(_) | Malformed(_) | Mismatch(_) => "bad_archive",
         Nowhere => "result_unavailable",
         Exists(_) => "file_exists",
+        Missing(_) => "no_such_file",
         Busy(_) => "folder_busy",
         Differs(_) => "files_differ",
         Changed(_) => "input_changed",

@@ -4,7 +4,7 @@ use crate::core::{Book, Entry, Hint, Said};
 use sealrun_archive::{self as archive, Inline};
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
-    job::{KeyScope, Params, Payload, Reason, Request, State, Verdict},
+    job::{KeyScope, Params, Payload, Priority, Reason, Request, Span, State, Verdict},
     limits::RETENTION_MS,
 };
 use serde::{Serialize, Serializer};
@@ -40,6 +40,8 @@ pub struct Job {
     pub receipt_digest: Option<Hash>,
     /// The digest of the task's definition that it was started under.
     pub definition: Option<Hash>,
+    /// The member that ran it, if it was sent to a pool.
+    pub ran_on: Option<String>,
     /// For whom the outcome says that the key is spent.
     pub key_scope: Option<KeyScope>,
     /// The worker has said that the result's time there is over.
@@ -54,6 +56,8 @@ pub struct Job {
     pub user: Option<Address>,
     pub task: Option<String>,
     pub params: Params,
+    /// `None` if this home lacks the job's own request.
+    pub priority: Option<Priority>,
     /// The parameters that are other jobs' files.
     pub sources: Vec<Input>,
     /// The worker's words on why it ended so.
@@ -71,6 +75,10 @@ pub struct Job {
     pub claimed_by: Option<String>,
     /// For a key that never starts here: another worker that this home gave it to, where it may have.
     pub other_worker: Option<String>,
+    /// The job whose key it asked for.
+    pub replaces: Option<JobId>,
+    /// The job that has its key now, or may yet take it, as far as this home knows.
+    pub replaced_by: Option<JobId>,
     /// Roughly how many jobs will start before it.
     pub queue_place: Option<u64>,
     /// What holds it up, if that is known. A hint only.
@@ -88,6 +96,10 @@ pub struct Job {
     #[serde(skip)]
     pub is_withdrawn: bool,
     pub upload: Option<Upload>,
+    /// While a large result is on its way: how much its task has written, and how much of that is on
+    /// the mirrors. Both are hints.
+    pub written_bytes: Option<u64>,
+    pub delivered_bytes: Option<u64>,
     pub submitted_at: Option<Time>,
     /// For a pending request: the worker will not accept it after this. It may have already.
     pub may_start_until: Option<Time>,
@@ -98,6 +110,10 @@ pub struct Job {
     /// When its task began and was over, by the worker's own clock. Its outcome says so.
     pub started_at: Option<Time>,
     pub exited_at: Option<Time>,
+    /// What its processes used. Its outcome says so.
+    #[serde(rename = "cpu_seconds", serialize_with = "seconds")]
+    pub cpu_time: Option<Duration>,
+    pub peak_memory_bytes: Option<u64>,
     pub ended_at: Option<Time>,
     /// When the worker last answered.
     pub last_seen: Option<Time>,
@@ -141,9 +157,11 @@ pub enum JobState {
 pub struct Input {
     pub param: String,
     pub worker_address: Address,
+    #[serde(serialize_with = "as_typed")]
     pub job: JobId,
     pub path: String,
-    /// Of the outcome that it came from, once this job has ended after starting with it.
+    /// Of the outcome that it came from, once this job has ended after starting with it. A job
+    /// with over 256 inputs signs only the digests of groups.
     pub outcome_digest: Option<Hash>,
 }
 
@@ -165,6 +183,10 @@ pub struct Upload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(pub u64);
 
+fn as_typed<S: serde::Serializer>(job: &JobId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&job.as_typed())
+}
+
 impl Input {
     fn all(request: &Request, entry: &Entry) -> Vec<Self> {
         let digest = |index: usize| match entry.verdict()? {
@@ -178,7 +200,7 @@ impl Input {
                 worker_address: source.worker,
                 job: source.job,
                 path: path.clone(),
-                outcome_digest: digest(index),
+                outcome_digest: digest(index).filter(|_| !source.job.is_short()),
             })
         });
         inputs.collect()
@@ -205,11 +227,13 @@ impl Job {
             worker: book.name_of(entry.worker),
             worker_address: entry.worker,
             user: body.map(|body| body.user),
+            priority: body.map(|body| body.priority.unwrap_or_default()),
             task: content.and_then(|body| body.task()).map(Into::into),
-            params: content.map(|body| body.params.clone()).unwrap_or_default(),
+            params: content.map(|body| body.all_params().into_owned()).unwrap_or_default(),
             sources: content.map(|body| Input::all(body, entry)).unwrap_or_default(),
             is_missing: entry.hint == Some(Hint::Missing),
             was_accepted: entry.receipt.is_some() && !entry.is_receipt_new,
+            replaces: entry.replaces(),
             cancel_requested: entry.cancel,
             is_withdrawn: entry.is_withdrawn(),
             cancel_left: entry.is_cancel_left() && entry.is_open(),
@@ -222,6 +246,9 @@ impl Job {
             contradiction: entry.contradiction.is_some() || asked.contradiction.is_some(),
             ..Self::default()
         };
+        if view.state != JobState::Succeeded {
+            view.replaced_by = book.replacement_of(job).map(|(heir, _)| heir);
+        }
         if view.state == JobState::Pending {
             view.may_start_until = body.map(|body| local(body.deadline_ms));
             view.left_until = view.may_start_until.filter(|_| entry.is_left());
@@ -239,7 +266,8 @@ impl Job {
     pub fn never_will(&self) -> bool {
         let is_for_all = self.key.is_none() || self.key_scope == Some(KeyScope::Worker);
         let has_outcome = self.outcome_digest.is_some() && !self.contradiction;
-        has_outcome && self.started == Some(false) && is_for_all && self.other_worker.is_none()
+        let is_final = has_outcome && self.replaced_by.is_none();
+        is_final && self.started == Some(false) && is_for_all && self.other_worker.is_none()
     }
 
     /// Whether it would tell its user to take what its key names to another worker.
@@ -290,6 +318,19 @@ impl Job {
         self.renamed = saved.renamed.iter().map(show).collect();
     }
 
+    /// One that is gone counts, so that asking for it fails and does not give nothing.
+    pub fn has_something_to_save(&self) -> bool {
+        let is_gone = self.expired && self.outcome_digest.is_some() && self.started != Some(false);
+        self.state == JobState::Succeeded || self.lost || self.result_bytes.is_some() || is_gone
+    }
+
+    /// Lists only these files. It is then not [`listed`](Self::listed), since the result has more.
+    pub fn show_some_saved(&mut self, saved: &archive::Saved) {
+        let streams = (self.stdout.take(), self.stderr.take());
+        self.show_saved(saved);
+        ((self.stdout, self.stderr), self.listed) = (streams, false);
+    }
+
     pub(crate) fn show_output(&mut self, streams: [Option<&[u8]>; 2], files: &[archive::Entry]) {
         [self.stdout, self.stderr] = streams.map(|bytes| {
             str::from_utf8(bytes.filter(|b| b.len() <= MAX_TEXT_BYTES)?).ok().map(Into::into)
@@ -297,6 +338,12 @@ impl Job {
         self.listed = true;
         let files = files.iter().filter(|file| file.kind != archive::Kind::Folder);
         self.files = files.map(|file| String::from_utf8_lossy(&file.path).into()).collect();
+    }
+
+    pub(crate) fn show_run(&mut self, ran: Span) {
+        (self.started_at, self.exited_at) = (Some(Time(ran.started_ms)), Some(Time(ran.exited_ms)));
+        self.cpu_time = ran.cpu_ms.map(Duration::from_millis);
+        self.peak_memory_bytes = ran.peak_memory_bytes;
     }
 
     fn settle(&mut self, book: &Book, entry: &Entry, wall_ms: u64) {
@@ -308,8 +355,7 @@ impl Job {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
                 self.outcome_digest = Some(said.digest());
-                self.started_at = outcome.ran.map(|it| Time(it.started_ms));
-                self.exited_at = outcome.ran.map(|it| Time(it.exited_ms));
+                outcome.ran.into_iter().for_each(|ran| self.show_run(*ran));
                 let age_ms =
                     wall_ms.saturating_sub(book.local_ms(entry.worker, said.statement.time_ms));
                 // Nothing is signed about a job with no key once it has been dropped.
@@ -317,6 +363,7 @@ impl Job {
                 self.expired = (entry.dropped.is_some() && !self.lost)
                     || entry.deleted
                     || (is_forgotten && age_ms > RETENTION_MS);
+                self.ran_on = outcome.ran_on.as_ref().map(|it| it.name.clone());
                 (self.definition, self.key_scope) = (outcome.definition, outcome.key_scope);
                 match outcome.output {
                     _ if entry.deleted => {}
@@ -332,7 +379,7 @@ impl Job {
                             self.listed = [all.stdout, all.stderr].iter().all(is_known);
                         }
                     }
-                    Some(Payload::Blob(blob)) => self.result_bytes = Some(blob.len),
+                    Some(large) => self.result_bytes = Some(large.size()),
                     None => self.show_output([Some(&[]); 2], &[]),
                 }
             }
@@ -380,6 +427,8 @@ impl Job {
             Some(Hint::Suspended) => Some(SUSPENDED.into()),
             None => None,
         };
+        (self.written_bytes, self.delivered_bytes) =
+            entry.announced.as_ref().map(|it| (it.written_bytes, it.delivered_bytes)).unzip();
         self.suspended = entry.hint == Some(Hint::Suspended);
         self.waiting = entry.waiting.as_ref().map(ToString::to_string).or(hinted);
     }
@@ -453,4 +502,8 @@ impl Serialize for Time {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
     }
+}
+
+fn seconds<S: Serializer>(time: &Option<Duration>, serializer: S) -> Result<S::Ok, S::Error> {
+    time.map(|it| it.as_millis() as f64 / 1000.0).serialize(serializer)
 }

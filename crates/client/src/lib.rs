@@ -33,16 +33,18 @@ pub mod transfers;
 
 pub use self::core::{Given, Observed, Observer, PlanError};
 pub use client::{
-    Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Refill, Rehearsal, Spec, Updates, Work,
-    Worker, seal_recovery, store, unseal_recovery,
+    Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Refill, Rehearsal, Replace, Spec,
+    Updates, Work, Worker, seal_recovery, store, unseal_recovery,
 };
 pub use error::{Error, Result, io_code};
 pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;
 pub use job::{Input, Job, JobState, Renamed, Time, Upload};
 pub use proof::Proof;
-pub use sealrun_archive::Saved;
+pub use sealrun_archive::{Glob, Saved};
 pub use sealrun_link::LinkConfig;
-pub use sealrun_protocol::{Reader, history::Filter};
+pub use sealrun_protocol::{
+    Amount, Reader, cancel_set::Reach, history::Filter, job::Priority, message::Load,
+};
 pub use setup::{init, join, repair, rotate, working_token};
 pub use transfers::Progress;

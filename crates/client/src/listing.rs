@@ -11,7 +11,7 @@ use std::{fs, io};
 pub fn save(home: &Home, job: JobId, listing: &[u8]) -> io::Result<()> {
     let dir = home.listings_dir();
     create_private_dir(&dir)?;
-    replace_file(&dir.join(job.to_string()), &checksum::append(listing.into(), hash_for(job)))
+    replace_file(&dir.join(job.to_string()), &[listing, &hash_for(job)(listing)].concat())
 }
 
 /// The listing with its checksum, if the job was fetched here.

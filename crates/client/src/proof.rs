@@ -9,13 +9,15 @@ use minicbor::{Decode, Encode};
 use sealrun_archive as archive;
 use sealrun_protocol::{
     Address, JobId, KeyProof, codec,
-    job::{Payload, Request, Statement, Verdict},
+    job::{Outcome, Payload, Request, Statement, Verdict},
     signed::{Signed, Verifier},
 };
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
 const FORMAT: &str = "sealrun-proof/1";
+/// For an outcome with a tree, which a release that knows none would take for an empty result.
+const TREE_FORMAT: &str = "sealrun-proof/2";
 
 /// Keys and signed objects are the hex of their encoding on the wire.
 ///
@@ -51,7 +53,8 @@ impl Proof {
     /// The returned view comes from signed bytes alone, and its times are the worker's.
     pub fn verify(&self, dir: Option<&Path>) -> Result<Job> {
         let worker: KeyProof = decode(&self.worker_key)?;
-        require(self.format == FORMAT, "its format is not one that this program reads")?;
+        let is_known = [FORMAT, TREE_FORMAT].contains(&self.format.as_str());
+        require(is_known, "its format is not one that this program reads")?;
         require(worker.address() == self.worker, "the worker's key does not fit its address")?;
         require(self.receipt.is_some() || self.outcome.is_some(), "the worker signed none of it")?;
         let mut book = Book::default();
@@ -69,8 +72,8 @@ impl Proof {
         if let Some(dir) = dir {
             let payload = book.job(self.job).map_or(Ok(None), |entry| entry.result())?;
             match (payload.ok_or_else(|| bad("it lists no files to check"))?, listing) {
-                (Payload::Blob(blob), Some(names)) => archive::verify_listed(&blob, names, dir)?,
-                (payload, _) => archive::verify(&payload, dir)?,
+                (payload, Some(names)) => archive::verify_listed(&payload, names, dir)?,
+                (payload, None) => archive::verify(&payload, dir)?,
             };
         }
         Ok(Job { expires_at: None, ..view })
@@ -81,8 +84,12 @@ impl Proof {
         let (job, entry) = book.answering(job).ok_or(Error::NotOver(job))?;
         let (request, worker) = (entry.request.as_ref(), book.worker(entry.worker));
         let text = |held: Option<&Held>| held.map(|it| it.get().map(|it| encode(&*it))).transpose();
+        let format = match entry.verdict() {
+            Some(Verdict::Ended(Outcome { output: Some(Payload::Tree(_)), .. })) => TREE_FORMAT,
+            _ => FORMAT,
+        };
         Ok(Self {
-            format: FORMAT.into(),
+            format: format.into(),
             job,
             worker: entry.worker,
             worker_key: encode(&worker.ok_or(Error::NotOver(job))?.keys.proof()),

@@ -2,8 +2,10 @@
 
 use proptest::prelude::*;
 use sealrun_archive::{self as archive, Error, Inline, Inputs};
-use sealrun_client::transfers::packing;
-use sealrun_protocol::{job::Payload, limits::MAX_INLINE_BYTES};
+use sealrun_client::transfers::packing::{self, Packed};
+use sealrun_protocol::{Address, Identity, Rng, Secret, job::Payload, limits::MAX_INLINE_BYTES};
+use sealrun_storage::folder::RealFolder;
+use sealrun_transfer::segment::Sealer;
 use std::{
     ffi::OsStr,
     fs,
@@ -11,7 +13,7 @@ use std::{
         ffi::OsStrExt,
         fs::{PermissionsExt, symlink},
     },
-    path::Path,
+    path::{Path, PathBuf},
 };
 use tempfile::tempdir;
 
@@ -34,7 +36,25 @@ fn scan(given: &[(&str, &Path)]) -> Result<Inputs, Error> {
 }
 
 fn packed(inputs: &Inputs) -> Result<Payload, Error> {
-    packing::pack(inputs, &tempdir().unwrap().path().join("spool"))
+    pack_into(inputs, tempdir().unwrap().path(), &[]).map(|packed| packed.payload)
+}
+
+fn pack_into(inputs: &Inputs, spool: &Path, others: &[PathBuf]) -> Result<Packed, Error> {
+    let sealer = Sealer::for_inputs(&Identity::from_seed(Secret([1; 32])), Address::default());
+    let seal = || packing::seal(inputs, &sealer, &*RealFolder::at(spool), others);
+    packing::inline(inputs)?.map_or_else(seal, Ok)
+}
+
+fn noise(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    Rng::seeded(seed).fill(&mut bytes);
+    bytes
+}
+
+/// The bytes of the segments that `before` lacks.
+fn new_bytes(before: &Payload, after: &Payload) -> u64 {
+    let known = before.blob_ids();
+    after.blobs().iter().filter(|blob| !known.contains(&blob.id)).map(|blob| blob.len).sum()
 }
 
 /// As the parameter `in`.
@@ -195,19 +215,21 @@ fn metadata_changes_the_archive_but_not_the_plain_content() {
         }
         let contents = |bai| {
             let inputs = scan(&[("bam", &bam), ("bai", bai)]).unwrap();
-            let payload = packed(&inputs).unwrap();
-            (payload.content(), packing::plain(&inputs, &payload).unwrap())
+            let Packed { payload, plain } =
+                pack_into(&inputs, tempdir().unwrap().path(), &[]).unwrap();
+            (payload.content(), plain.unwrap_or([payload.content(); 2]))
         };
-        let (bare, none) = contents(&far);
-        assert_eq!((none, contents(&bai).1), (None, Some([bare; 2])));
+        let (without, [bare, same]) = contents(&far);
+        assert_eq!((same, contents(&bai).1), (bare, [bare; 2]));
         fs::set_permissions(&bam, fs::Permissions::from_mode(0o755)).unwrap();
         let (with_bit, plain) = contents(&far);
-        assert_ne!(with_bit, bare);
-        assert_eq!([plain, contents(&bai).1], [Some([bare, with_bit]); 2]);
+        assert!(with_bit != without && plain[0] == bare && plain[1] != bare);
+        assert_eq!(contents(&bai).1, plain);
+        // An archive in the request needs no other digest.
+        assert_eq!([without, with_bit] == plain, len == 10);
         date(&far, 2000);
-        let (with_order, plain) = contents(&far);
-        assert_ne!(with_order, with_bit);
-        assert_eq!(plain, Some([bare, with_bit]));
+        let (with_order, unchanged) = contents(&far);
+        assert!(with_order != with_bit && unchanged == plain);
     }
 }
 
@@ -245,18 +267,61 @@ fn inputs_that_change_once_they_are_found_are_an_error() {
     }
 }
 
+/// A repeated command must find the job that an earlier release made of the same files.
 #[test]
-fn a_spool_serves_again_only_while_it_and_the_files_are_as_they_were() {
+fn large_inputs_keep_the_digests_that_release_0_4_0_gave_them() {
+    let from = tempdir().unwrap();
+    let file = from.path().join("tool");
+    fs::write(&file, vec![7; 9 << 20]).unwrap();
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o755)).unwrap();
+    let packed = pack_into(&scan(&[("in", &file)]).unwrap(), &from.path().join("spool"), &[]);
+    assert_eq!(
+        packed.unwrap().plain.unwrap().map(|it| it.to_string()),
+        [
+            "9b0a01b6bce54c9ada396313c0de40a1535237f5a72b010a2a7cbb18dd39667f",
+            "52d9693a33f0567c47bfc598196cc2a6f4e0ee62edcdae977f644d7e860b0ee0"
+        ]
+    );
+}
+
+#[test]
+fn another_spools_segment_is_shared_only_while_it_is_intact() {
     let dir = tempdir().unwrap();
-    let [file, spool] = ["reads", "spool"].map(|name| dir.path().join(name));
-    let inputs =
-        |byte| fs::write(&file, vec![byte; 5 << 20]).map(|()| scan(&[("in", &file)]).unwrap());
-    let payload = packing::pack(&inputs(1).unwrap(), &spool).unwrap();
-    let serves =
-        |byte| packing::are_in(&inputs(byte).unwrap(), payload.blob().unwrap(), &spool).unwrap();
-    assert_eq!([1, 2].map(serves), [true, false]);
-    fs::File::options().write(true).open(&spool).unwrap().set_len(4 << 20).unwrap();
-    assert!(!serves(1));
+    let [file, first, second, third] = ["reads", "1", "2", "3"].map(|name| dir.path().join(name));
+    fs::write(&file, noise(1, 5 << 20)).unwrap();
+    let (inputs, others) = (scan(&[("in", &file)]).unwrap(), [first.clone()]);
+    let name = pack_into(&inputs, &first, &[]).unwrap().payload.blob_ids()[0].to_string();
+    let sealed = fs::read(first.join(&name)).unwrap();
+    pack_into(&inputs, &second, &others).unwrap();
+    fs::File::options().write(true).open(first.join(&name)).unwrap().set_len(4 << 20).unwrap();
+    assert_eq!(second.join(&name).metadata().unwrap().len(), 4 << 20);
+    pack_into(&inputs, &third, &others).unwrap();
+    assert!(fs::read(third.join(&name)).unwrap() == sealed);
+}
+
+#[test]
+fn a_file_makes_the_same_segments_under_any_name_and_beside_any_other() {
+    let from = tempdir().unwrap();
+    let [reference, renamed, reads] = ["ref.fa", "hg38", "reads"].map(|it| from.path().join(it));
+    for len in [200_000, 40 << 20] {
+        fs::write(&reference, noise(1, len)).unwrap();
+        fs::copy(&reference, &renamed).unwrap();
+        fs::write(&reads, noise(2, 1000)).unwrap();
+        let beside = packed(&scan(&[("a", &reads), ("b", &renamed)]).unwrap()).unwrap();
+        assert_eq!(new_bytes(&pack(&reference).unwrap(), &beside), 1000);
+    }
+}
+
+#[test]
+fn a_new_file_among_many_small_ones_spoils_few_segments() {
+    let from = tempdir().unwrap();
+    let write =
+        |at: u64| fs::write(from.path().join(format!("{at:04}")), noise(at, 30_000)).unwrap();
+    (1..1000).filter(|&at| at != 100).for_each(write);
+    let before = pack(from.path()).unwrap();
+    write(100);
+    let spoilt = new_bytes(&before, &pack(from.path()).unwrap());
+    assert!((30_000..before.size() / 8).contains(&spoilt), "{spoilt}");
 }
 
 #[test]
@@ -267,13 +332,12 @@ fn large_inputs_have_a_stable_content_hash_and_verify() {
     fs::create_dir(from.path().join("in")).unwrap();
     fs::write(&file, &bytes).unwrap();
     let [first, second] = [(); 2].map(|()| pack(&file).unwrap());
-    assert_ne!(first.blob().unwrap().key, second.blob().unwrap().key);
-    assert_eq!(first.content(), second.content());
+    assert_eq!(first, second);
     assert_eq!(archive::verify(&first, from.path()).unwrap().len(), 2);
     bytes[5 << 20] = 8;
     fs::write(&file, &bytes).unwrap();
     let error = archive::verify(&first, from.path()).unwrap_err().to_string();
-    assert!(error.contains("chunk 1") && error.contains("reads"), "{error}");
+    assert!(error.contains("does not match"), "{error}");
 }
 
 proptest! {

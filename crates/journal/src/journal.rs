@@ -4,6 +4,7 @@ mod advance;
 mod gaps;
 mod left;
 mod report;
+mod standbys;
 
 pub use gaps::Loss;
 
@@ -72,12 +73,14 @@ impl<D: Disk> Journal<D> {
         }
         let role = match log.is_fenced() {
             true => Role::Fenced,
-            false => Role::Candidate(Box::new(Election::at_start(settings.recovering))),
+            false => Role::Candidate(Box::new(Election::at_start(&settings))),
         };
         let worker = identity.address();
         let peers = Peers::new(identity, settings.heartbeat, rng);
         let mut mirrors = Mirrors::new(peers, worker, settings.own_mirrors, log.dead(), now);
         mirrors.own_may_be_old = settings.own_may_be_old;
+        let known = settings.foothold.into_iter().flat_map(|it| it.mirrors);
+        known.for_each(|mirror| mirrors.directory.want(mirror));
         let mut journal = Self {
             mirrors,
             first_seq: log.first_seq(),
@@ -406,8 +409,10 @@ impl<D: Disk> Journal<D> {
 
     /// An empty list moves the log back to the relay's mirrors.
     pub fn set_own_mirrors(&mut self, mirrors: Vec<Address>) {
-        self.mirrors.set_own(mirrors);
-        self.wake();
+        if !self.mirrors.has_hosts {
+            self.mirrors.set_own(mirrors);
+            self.wake();
+        }
     }
 
     /// The log's settings have been read, so the lab's own mirrors are now the latest list.

@@ -115,7 +115,7 @@ impl Leader {
     pub fn reaches_majority(&self, manifest: &Manifest, mirrors: &Mirrors, now: Duration) -> bool {
         let follows =
             |m: &Member| mirrors.peers.is_reachable(m.address, now) && self.counted(m, mirrors) > 0;
-        has_majority(&manifest.members, follows)
+        has_majority(&manifest.members, follows) && manifest.satisfies_pins(mirrors, follows)
     }
 
     pub fn handle_reply<D: Disk>(
@@ -198,6 +198,7 @@ impl Leader {
         }
         self.note_awaited(log, mirrors);
         self.hear_late_witnesses(log, mirrors);
+        self.repin(committed, log, mirrors);
         let manifest = log.manifest().cloned().unwrap_or_default();
         let followers: Vec<&Member> =
             manifest.active().filter(|m| self.may_feed(m, &manifest, mirrors)).collect();
@@ -282,7 +283,22 @@ impl Leader {
 
     fn on_majority(&self, manifest: &Manifest, mirrors: &Mirrors) -> u64 {
         let held = manifest.members.iter().map(|member| self.counted_in(manifest, member, mirrors));
-        quorum::reached(held).unwrap_or(0)
+        let on_majority = quorum::reached(held.clone()).unwrap_or(0);
+        if manifest.pins.is_none() {
+            return on_majority;
+        }
+        let is_safe = |&seq: &u64| {
+            manifest.satisfies_pins(mirrors, |it| self.counted_in(manifest, it, mirrors) >= seq)
+        };
+        held.filter(is_safe).max().unwrap_or(0).min(on_majority)
+    }
+
+    fn repin<D: Disk>(&self, committed: u64, log: &mut Log<D>, mirrors: &Mirrors) {
+        let seq = log.manifest_seq();
+        let may_pin = |member: &Member| committed.min(self.counted(member, mirrors)) >= seq;
+        if let Some(next) = log.manifest().and_then(|it| it.repinned(mirrors, may_pin)) {
+            log.append_manifest(self.term(), next);
+        }
     }
 
     /// Nothing counts in a set that is being handed over, since the next may begin without it.

@@ -15,6 +15,7 @@ mod leader;
 mod log;
 mod manifest;
 mod mirrors;
+mod pins;
 mod status;
 
 pub use attachments::{Attached, Attachments, Recipient};
@@ -25,7 +26,7 @@ pub use journal::{Journal, Loss};
 pub use log::release;
 pub use status::{MirrorHealth, MirrorRole, MirrorStatus, Phase, Repair, Status};
 
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, standby::Foothold};
 use sealrun_storage::Memo;
 use std::time::Duration;
 
@@ -47,6 +48,10 @@ pub struct Settings {
     pub heartbeat: Duration,
     /// Of the last commit on this machine, by which a start can show its disk to be current.
     pub memo: Memo,
+    /// Set for each of several copies that take over from each other.
+    pub foothold: Option<Foothold>,
+    /// It only copies the log from the mirrors, and never bids for a term.
+    pub follows: bool,
 }
 
 impl Default for Settings {
@@ -60,6 +65,8 @@ impl Default for Settings {
             segment_bytes: 8 << 20,
             heartbeat: Duration::from_secs(10),
             memo: Memo::default(),
+            foothold: None,
+            follows: false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The journal's own entries. Each is complete, so only the last one in a log matters.
 
-use crate::Gap;
+use crate::{Gap, pins::Pins};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Epoch, Hash, PublicKeys,
@@ -62,6 +62,9 @@ pub(crate) struct Manifest {
     /// The names that gaps have given to epochs, each with its epoch, oldest first.
     #[n(26)]
     pub names: Option<Vec<(Epoch, Epoch)>>,
+    /// Set for good once the log is on the mirrors of its hosts.
+    #[n(28)]
+    pub pins: Option<Pins>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct Mirrors {
     pub own_may_be_old: bool,
     /// The last call before [`crate::Journal::prepare_to_lose_this_disk`].
     pub disk_goes_after: Option<u64>,
+    /// Those of the worker's hosts have taken the place of the lab's own.
+    pub has_hosts: bool,
     own: Vec<Address>,
 }
 
@@ -69,6 +71,7 @@ impl Mirrors {
             filled_after: 0,
             own_may_be_old: false,
             disk_goes_after: None,
+            has_hosts: false,
             own: Vec::new(),
         };
         mirrors.set_own(own);
@@ -109,6 +112,12 @@ impl Mirrors {
             && members.iter().all(|member| member.node.is_some() && self.is_unwanted(member))
             && members.iter().any(|member| self.has_undecided(member) && !is_beyond_reach(member))
             && has_majority(members, |member| !self.is_lost(member))
+    }
+
+    /// Whether these are the mirrors of all the worker's hosts, and no others.
+    pub fn are_hosts(&self, set: &[Member]) -> bool {
+        let is_own = |it: &Member| it.node.is_none() && self.own.contains(&it.address);
+        self.has_hosts && set.len() == self.own.len() && set.iter().all(is_own)
     }
 
     pub fn own_member(&self, address: Address) -> Option<Member> {

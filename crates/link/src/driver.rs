@@ -98,6 +98,7 @@ fn poll(
         return Poll::Ready(output);
     }
     let now = Now::system();
+    far.take_followed().into_iter().for_each(|worker| uplink.follow(worker));
     uplink.handle_partner(cx.waker(), now);
     let owner = &mut Some(Owner { far, bridge });
     if let Some(Err(failure)) = uplink.connection().map(|it| it.poll(cx, owner, now)) {

@@ -5,6 +5,7 @@
 //! all with no I/O, and [`dial`] and [`socket`] own the sockets. While the relay is cut in parts, a
 //! link keeps a second one to the other side.
 
+pub mod affinity;
 mod alarm;
 mod bridge;
 mod config;

@@ -5,12 +5,12 @@ use crate::{
     socket::Socket, uplink::Uplink,
 };
 use sealrun_protocol::{
-    Envelope, Identity, Rng,
+    Address, Envelope, Identity, Rng,
     route::{Datagram, Lane, LinkCommand, LinkEvent},
 };
 use std::{
     future::poll_fn,
-    sync::Arc,
+    sync::{Arc, Mutex, PoisonError},
     task::{Context, Poll},
 };
 use tokio::sync::Notify;
@@ -41,6 +41,8 @@ struct Shared {
     commands: Pipe<LinkCommand>,
     events: Pipe<LinkEvent>,
     retry: Notify,
+    /// A worker to follow, which the driver has yet to hear of.
+    followed: Mutex<Option<Address>>,
 }
 
 impl Link {
@@ -83,8 +85,9 @@ impl Link {
 
     /// A link with no socket, whose other end is in this process.
     pub fn pair() -> (Self, FarEnd) {
+        let (retry, followed) = Default::default();
         let shared =
-            Arc::new(Shared { commands: Pipe::new(), events: Pipe::new(), retry: Notify::new() });
+            Arc::new(Shared { commands: Pipe::new(), events: Pipe::new(), retry, followed });
         (Self { sender: LinkSender(shared.clone()) }, FarEnd(shared))
     }
 
@@ -121,6 +124,11 @@ impl Link {
     /// See [`LinkSender::retry_now`].
     pub fn retry_now(&self) {
         self.sender.retry_now();
+    }
+
+    /// After an outage, it tries [this worker's node](crate::affinity) first.
+    pub fn follow(&self, worker: Address) {
+        *self.sender.0.followed.lock().unwrap_or_else(PoisonError::into_inner) = Some(worker);
     }
 
     /// Ends the link, and waits up to a second for queued commands to leave.
@@ -193,6 +201,10 @@ impl FarEnd {
 
     pub async fn command(&self) -> Option<LinkCommand> {
         poll_fn(|cx| self.poll_command(cx)).await
+    }
+
+    pub(crate) fn take_followed(&self) -> Option<Address> {
+        self.0.followed.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
     /// Ready while the link's owner keeps up with its events. Ask before each [`Self::emit`].

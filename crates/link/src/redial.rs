@@ -3,6 +3,8 @@
 //! Dials overlap: one that hangs, as it does on a frozen node, delays the next only briefly.
 //! But a busy relay looks much like a frozen one, and every dial makes it busier. So only the first
 //! sign of slowness is acted on at once, and each further one doubles the wait.
+//!
+//! In an outage, a link that has a [ranking](crate::affinity) tries all URLs in rounds, best first.
 
 use crate::timing;
 use sealrun_protocol::{Now, Rng, timers::LONGEST_REDIAL};
@@ -50,6 +52,10 @@ pub struct Redial {
     partner: Option<usize>,
     /// Since the partner took that URL, which may be the only one that works.
     has_sidestepped: bool,
+    is_partner_up: bool,
+    /// The indexes of all URLs, best first, or none.
+    ranking: Vec<usize>,
+    next_round: Duration,
     rng: Rng,
 }
 
@@ -79,6 +85,9 @@ impl Redial {
             chosen: None,
             partner: None,
             has_sidestepped: false,
+            is_partner_up: false,
+            ranking: Vec::new(),
+            next_round: Duration::ZERO,
             rng,
         }
     }
@@ -89,18 +98,7 @@ impl Redial {
             return None;
         }
         let count = self.targets.len();
-        let mut free = (self.next..self.next + count).map(|index| index % count).filter(|&index| {
-            let target = &self.targets[index];
-            target.dialling < DIALS_PER_URL && self.free_at(target) <= now.tick
-        });
-        let mut index = free.next()?;
-        if Some(index) == self.partner {
-            // In an outage, a URL that has just failed is as likely to work as any other.
-            let is_as_good = self.is_outage && !self.has_sidestepped;
-            let fallback = if is_as_good { (index + 1) % count } else { index };
-            index = free.find(|&other| Some(other) != self.chosen).unwrap_or(fallback);
-            self.has_sidestepped = true;
-        }
+        let index = if self.has_rounds() { self.best(now) } else { self.next_in_turn(now) }?;
         let target = &mut self.targets[index];
         target.dialling += 1;
         target.not_before = now.tick + STAGGER * (1 << target.dialling);
@@ -119,10 +117,17 @@ impl Redial {
 
     pub fn handle_failure(&mut self, index: usize, now: Now) {
         let longest = self.longest_delay * (self.targets.len() as u32).max(USUAL_URLS) / USUAL_URLS;
+        let has_rounds = self.has_rounds();
         let target = &mut self.targets[index];
         target.dialling = target.dialling.saturating_sub(1);
         target.failures += 1;
         target.not_before = now.tick + self.rng.jitter(delay(target.failures, longest));
+        if has_rounds {
+            if self.next_round <= now.tick {
+                self.next_round = target.not_before;
+            }
+            target.not_before = self.next_round;
+        }
         self.not_before = now.tick;
         self.is_outage |= self.targets.iter().all(|target| target.failures >= OUTAGE_FAILURES);
     }
@@ -152,8 +157,13 @@ impl Redial {
         self.was_busy = !patience.is_zero();
     }
 
+    pub fn set_ranking(&mut self, ranking: Vec<usize>) {
+        self.ranking = ranking;
+    }
+
     /// The URL of the party's other link, which is passed over if another is as good.
-    pub fn set_partner(&mut self, url: Option<usize>) {
+    pub fn set_partner(&mut self, url: Option<usize>, is_up: bool) {
+        self.is_partner_up = is_up;
         self.has_sidestepped &= std::mem::replace(&mut self.partner, url) == url;
     }
 
@@ -201,9 +211,42 @@ impl Redial {
 
     /// Forgets every delay.
     pub fn handle_retry(&mut self) {
+        self.next_round = Duration::ZERO;
         for target in self.targets.iter_mut().filter(|target| target.dialling == 0) {
             *target = Target::default();
         }
+    }
+
+    fn has_rounds(&self) -> bool {
+        self.is_outage && !self.ranking.is_empty()
+    }
+
+    /// What is left of an earlier round comes first, so that slow failures keep no URL from its turn.
+    fn best(&self, now: Now) -> Option<usize> {
+        let free = self.ranking.iter().copied().filter(|&index| self.is_free(index, now));
+        free.min_by_key(|&index| {
+            (self.targets[index].not_before, self.is_partner_up && self.partner == Some(index))
+        })
+    }
+
+    fn next_in_turn(&mut self, now: Now) -> Option<usize> {
+        let count = self.targets.len();
+        let all = (self.next..self.next + count).map(|index| index % count);
+        let mut free = all.filter(|&index| self.is_free(index, now));
+        let mut index = free.next()?;
+        if Some(index) == self.partner {
+            // In an outage, a URL that has just failed is as likely to work as any other.
+            let is_as_good = self.is_outage && !self.has_sidestepped;
+            let fallback = if is_as_good { (index + 1) % count } else { index };
+            index = free.find(|&other| Some(other) != self.chosen).unwrap_or(fallback);
+            self.has_sidestepped = true;
+        }
+        Some(index)
+    }
+
+    fn is_free(&self, index: usize, now: Now) -> bool {
+        let target = &self.targets[index];
+        target.dialling < DIALS_PER_URL && self.free_at(target) <= now.tick
     }
 
     fn free_at(&self, target: &Target) -> Duration {
@@ -289,10 +332,10 @@ mod tests {
         let (mut redial, now) = (Redial::new(3, Rng::seeded(1)), Now::default());
         redial.is_outage = true;
         redial.targets[1..].iter_mut().for_each(|target| target.not_before = LONGEST_REDIAL);
-        redial.set_partner(Some(0));
+        redial.set_partner(Some(0), false);
         assert_eq!(redial.poll_dial(now), Some(1));
         redial.handle_failure(1, now);
-        redial.set_partner(Some(0));
+        redial.set_partner(Some(0), false);
         assert_eq!(redial.poll_dial(now), Some(0));
     }
 

@@ -1,7 +1,7 @@
 //! Which connection a link keeps, and what its owner is told, with no I/O.
 
 use crate::{
-    LinkConfig, RelayUrl,
+    LinkConfig, RelayUrl, affinity,
     dial::Purpose,
     frame::Side,
     line::{Credentials, Line, LineError},
@@ -11,7 +11,7 @@ use crate::{
     search::Search,
 };
 use sealrun_protocol::{
-    Now, Rng,
+    Address, Now, Rng,
     route::{Lane, LinkEvent},
 };
 use std::{collections::VecDeque, mem, sync::Arc, task::Waker, time::Duration};
@@ -115,11 +115,18 @@ impl<S> Uplink<S> {
             outputs.push_back(Output::Event(LinkEvent::Down(error.to_string())));
             Vec::new()
         });
+        let mut redial = Redial::new(urls.len(), rng.fork());
+        if partner.is_some() && !urls.is_empty() {
+            let mut ranking = affinity::ranking(&urls, credentials.identity.address());
+            // The best node is for the link that serves clients.
+            ranking.rotate_left(usize::from(credentials.serve.is_none()));
+            redial.set_ranking(ranking);
+        }
         Self {
             credentials: Arc::new(credentials),
             config,
             partner,
-            redial: Redial::new(urls.len(), rng.fork()),
+            redial,
             pace: Pace::default(),
             avoided: Vec::new(),
             current: None,
@@ -229,6 +236,11 @@ impl<S> Uplink<S> {
         self.report(reason);
     }
 
+    /// See [`crate::Link::follow`].
+    pub fn follow(&mut self, worker: Address) {
+        self.redial.set_ranking(affinity::ranking(&self.urls, worker));
+    }
+
     /// See [`crate::LinkSender::retry_now`].
     pub fn handle_retry(&mut self) {
         self.redial.handle_retry();
@@ -278,7 +290,8 @@ impl<S> Uplink<S> {
     }
 
     fn start_dials(&mut self, now: Now) -> Option<Duration> {
-        self.redial.set_partner(self.partner.as_ref().and_then(|partner| partner.place().url));
+        let other = self.partner.as_ref().map(Partner::place).unwrap_or_default();
+        self.redial.set_partner(other.url, other.node.is_some());
         while let Some(index) = self.redial.poll_dial(now) {
             if let (Some(partner), None) = (&self.partner, &self.current) {
                 partner.set_own_place(Place { url: Some(index), ..Place::default() });

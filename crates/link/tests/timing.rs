@@ -292,7 +292,7 @@ fn urls_are_checked_and_put_in_one_form() {
 fn a_link_passes_over_its_partners_node_unless_that_leaves_only_its_own() {
     for (urls, seed) in [2, 3].into_iter().flat_map(|urls| (0..50).map(move |seed| (urls, seed))) {
         let mut redial = Redial::new(urls, Rng::seeded(seed));
-        redial.set_partner(Some(0));
+        redial.set_partner(Some(0), false);
         let first = redial.poll_dial(at(0)).unwrap();
         redial.handle_chosen(first, at(0));
         let second = redial.poll_dial(at(5000)).unwrap();

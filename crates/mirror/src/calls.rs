@@ -128,6 +128,7 @@ impl<D: Disk> Call<'_, D> {
                 .filter(|&doubt| [self.store.index.vouched, worker.level_since] == [Some(doubt); 2])
                 .map(|_| true),
             reclaims: worker.reclaims,
+            boot: self.restore,
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,

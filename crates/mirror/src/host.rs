@@ -124,11 +124,7 @@ pub async fn run(
     on_reopen: impl Fn(Handle),
 ) -> Result<(), Error> {
     loop {
-        tracing::info!(address = %host.identity().address(), "the mirror is open");
-        host.twins = Some(Twins::new(&host.identity(), Rng::system()));
-        let dial = |lane| Link::connect(link.clone(), host.identity(), Some(lane), lane);
-        let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
-        match host.serve(control, bulk).await {
+        match host.dial(&link).await {
             Err(Error::Damaged(_)) => {}
             other => return other,
         }
@@ -199,8 +195,7 @@ impl Host {
         let mut config = BlobServerConfig::new(dir.join(BLOBS));
         config.quota_bytes = blob_quota_bytes;
         // Blobs must stop short of the room that journals need.
-        config.min_free_bytes =
-            config.min_free_bytes.max(settings.min_free_bytes.saturating_mul(4));
+        config.floor_bytes = settings.min_free_bytes.saturating_add(settings.min_free_bytes / 8);
         let blobs = BlobServer::open(config, mirror.identity().clone())?;
         mirror.set_blobs((*blobs).clone());
         shared.report(&mut mirror, Now::system());
@@ -219,6 +214,15 @@ impl Host {
     pub fn set_gate(&mut self, gate: Gate) {
         self.handle.blobs.set_gate(gate.clone());
         self.mirror.set_gate(gate);
+    }
+
+    /// [Serves](Self::serve) through the relay, as a lab's own mirror does.
+    pub async fn dial(mut self, link: &LinkConfig) -> Result<(), Error> {
+        tracing::info!(address = %self.identity().address(), "the mirror is open");
+        self.twins = Some(Twins::new(&self.identity(), Rng::system()));
+        let dial = |lane| Link::connect(link.clone(), self.identity(), Some(lane), lane);
+        let (control, bulk) = (dial(Lane::Control), dial(Lane::Bulk));
+        self.serve(control, bulk).await
     }
 
     /// Answers on the links until the future is dropped. Both must serve this identity.

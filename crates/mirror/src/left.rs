@@ -67,7 +67,7 @@ enum Note {
 
 impl Default for LeftQuota {
     fn default() -> Self {
-        Self { request_bytes: 64 << 20, input_bytes: 64 << 30 }
+        Self { request_bytes: 64 << 20, input_bytes: 5 << 40 }
     }
 }
 

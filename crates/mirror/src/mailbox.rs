@@ -4,7 +4,7 @@ use crate::{Error, store::Store};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope,
-    mailbox::{ByteTag, Deposit, MAX_SEARCH_TAGS, Message, Search, Slip},
+    mailbox::{ByteTag, Deposit, Message, Search, Slip},
     route::{Datagram, Route},
 };
 use sealrun_storage::Disk;
@@ -25,7 +25,7 @@ struct Reader {
 /// A search that can find nothing costs no reading, no signature check and no check of the policy.
 pub fn may_find<D: Disk>(store: &Store<D>, search: &Search) -> bool {
     let is_filed = |tag| store.worker(&search.worker).and_then(|it| it.slip_entry(tag)).is_some();
-    search.tags.iter().take(MAX_SEARCH_TAGS).any(is_filed) && search.is_genuine()
+    search.wanted().any(is_filed) && search.is_genuine()
 }
 
 /// The newest slip with this tag.
@@ -56,7 +56,7 @@ pub fn search<D: Disk>(
     let (mut letters, mut outcomes) = <(Reader, Reader)>::default();
     let (mut datagrams, mut served, mut bytes, mut tried) = (Vec::new(), Vec::new(), 0, 0);
     let mut slips = Vec::new();
-    for tag in search.tags.iter().take(MAX_SEARCH_TAGS) {
+    for tag in search.wanted() {
         if bytes >= ANSWER_BYTES || letters.read_bytes + outcomes.read_bytes >= READ_BYTES {
             break;
         }

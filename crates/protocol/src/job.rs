@@ -1,16 +1,20 @@
 //! What is signed about a job: the user's request, and the worker's statements.
 
-pub use crate::action::Action;
+pub use crate::{action::Action, priority::Priority, replaces::Replaces};
 
 use crate::{
-    Address, BlobId, Epoch, GrantId, Hash, JobId, Label, Reader, Secret, codec, compat,
+    Address, BlobId, Epoch, GrantId, Hash, JobId, KeyProof, Label, Reader, Secret,
+    blob::{MalformedBlob, Shape},
+    codec, compat,
     limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES},
+    pool::RanOn,
     row::Row,
     signed::{Signed, Verifier, VerifyError},
     source::Source,
+    tree::Tree,
 };
 use minicbor::{Decode, Decoder, Encode, decode};
-use std::{collections::BTreeMap, ops::Deref};
+use std::{borrow::Cow, collections::BTreeMap, ops::Deref};
 
 /// Values are text. The task's definition gives them their types.
 pub type Params = BTreeMap<String, String>;
@@ -50,10 +54,15 @@ pub struct Request {
     #[n(12)]
     pub files: Option<Vec<String>>,
     /// The jobs whose files it takes as inputs, if any.
-    #[n(13)]
+    #[cbor(n(13), with = "crate::source::packed")]
     pub sources: Option<Vec<Source>>,
     #[cbor(n(14), decode_with = "compat::or_default")]
     pub key_status: Option<KeyStatus>,
+    #[cbor(n(15), decode_with = "compat::or_default")]
+    pub replaces: Option<Replaces>,
+    /// `None` for normal. It is no part of the request's [content](Self::content).
+    #[cbor(n(16), decode_with = "compat::or_default")]
+    pub priority: Option<Priority>,
     /// For a sheet's row without a key, if the worker's card says that it knows rows.
     #[n(17)]
     pub row: Option<Box<Row>>,
@@ -79,6 +88,7 @@ pub enum KeyStatus {
 #[derive(Clone)]
 pub struct VerifiedRequest {
     job: JobId,
+    signer: KeyProof,
     signed: Signed,
     request: Request,
 }
@@ -91,6 +101,8 @@ pub enum Payload {
     Inline(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>),
     #[n(1)]
     Blob(#[n(0)] Blob),
+    #[n(2)]
+    Tree(#[n(0)] Box<Tree>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -102,7 +114,7 @@ pub struct Blob {
     /// Of the plaintext.
     #[n(2)]
     pub len: u64,
-    /// The BLAKE3 hash of each chunk's plaintext.
+    /// The BLAKE3 hash of each chunk's plaintext. A tree's segment has none.
     #[n(3)]
     pub chunks: Vec<Hash>,
 }
@@ -184,10 +196,13 @@ pub struct Outcome {
     pub holders: Option<Vec<Address>>,
     /// `None` if it never ran, or its end was not seen.
     #[n(11)]
-    pub ran: Option<Span>,
+    pub ran: Option<Box<Span>>,
     /// The digest of the outcome of each of the request's sources, if it was started with them.
     #[n(12)]
     pub sources: Option<Vec<Hash>>,
+    /// Only in a pool's outcome.
+    #[n(13)]
+    pub ran_on: Option<Box<RanOn>>,
 }
 
 /// From a task's spawn until its last process was gone, on the clock of the worker's machine.
@@ -197,6 +212,12 @@ pub struct Span {
     pub started_ms: u64,
     #[n(1)]
     pub exited_ms: u64,
+    /// What its processes used, in user and system mode. Releases up to 0.4.0 give neither figure.
+    #[n(2)]
+    pub cpu_ms: Option<u64>,
+    /// The most that they were seen to have resident together.
+    #[n(3)]
+    pub peak_memory_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -301,6 +322,9 @@ pub enum Reason {
     /// The request has a field that the worker does not know.
     #[n(7)]
     Unsupported,
+    /// The task needs more than the worker has, or than any member of the pool.
+    #[n(8)]
+    DoesNotFit,
     /// One that a later release has added.
     #[n(63)]
     #[default]
@@ -334,12 +358,24 @@ impl Outcome {
             holders,
             ran,
             sources,
+            ran_on: None,
         }
+    }
+
+    /// The worker that has its large result, if `signer` signed it.
+    pub fn holder(&self, signer: Address) -> Address {
+        self.ran_on.as_ref().map_or(signer, |it| it.member)
     }
 
     pub fn summary(&self, outcome_digest: Hash) -> Summary {
         let Self { state, started, exit_code, key_scope, .. } = *self;
         Summary { state, started, exit_code, outcome_digest, key_scope, lost: None, unknown: None }
+    }
+}
+
+impl Span {
+    pub fn cpu_seconds(&self) -> Option<f64> {
+        self.cpu_ms.map(|ms| ms as f64 / 1000.0)
     }
 }
 
@@ -377,7 +413,7 @@ impl Request {
         } else if request.worker != worker {
             Err(VerifyError::WrongWorker)
         } else {
-            Ok(VerifiedRequest { job, signed: signed.clone(), request })
+            Ok(VerifiedRequest { job, signer: *user.key(), signed: signed.clone(), request })
         }
     }
 
@@ -390,6 +426,41 @@ impl Request {
     /// `None` for a cancel by key.
     pub fn task(&self) -> Option<&str> {
         self.action.task()
+    }
+
+    /// With those of its sources, which a request with short IDs does not repeat.
+    pub fn all_params(&self) -> Cow<'_, Params> {
+        let mut all = Cow::Borrowed(&self.params);
+        let short = self.sources.iter().flatten().filter(|it| it.job.is_short());
+        for (param, path) in short.flat_map(|it| &it.files) {
+            all.to_mut().insert(param.clone(), Source::value(param, path));
+        }
+        all
+    }
+
+    /// Likewise.
+    pub fn all_files(&self) -> Option<Vec<String>> {
+        let short = self.sources.iter().flatten().filter(|it| it.job.is_short());
+        Some(
+            self.files
+                .as_ref()?
+                .iter()
+                .chain(short.flat_map(|it| it.files.keys()))
+                .cloned()
+                .collect(),
+        )
+    }
+
+    /// Adds what its sources imply, so that those can be taken away.
+    pub fn spell_out(&mut self) {
+        if let Cow::Owned(params) = self.all_params() {
+            (self.params, self.files) = (params, self.all_files());
+        }
+    }
+
+    /// The job whose key it asks for.
+    pub fn replaced(&self) -> Option<JobId> {
+        Some(self.replaces?.outcome()?.0)
     }
 
     /// What to tell a user whose request repeats a job with these readers, if it names others.
@@ -429,6 +500,10 @@ impl VerifiedRequest {
         self.job
     }
 
+    pub fn signer(&self) -> KeyProof {
+        self.signer
+    }
+
     /// See [`Request::is_all_of`].
     pub fn is_understood(&self) -> bool {
         self.request.is_all_of(&self.signed)
@@ -453,6 +528,7 @@ impl Payload {
         match self {
             Self::Inline(bytes) => Hash::labelled("sealrun/1/inline", &[bytes]),
             Self::Blob(blob) => Hash::labelled("sealrun/1/blob", &[&codec::encode(&blob.chunks)]),
+            Self::Tree(tree) => tree.content,
         }
     }
 
@@ -461,13 +537,54 @@ impl Payload {
         match self {
             Self::Inline(bytes) => bytes.len() as u64,
             Self::Blob(blob) => blob.len,
+            Self::Tree(tree) => tree.bytes,
         }
     }
 
+    /// Of all its blobs. A tree stores equal chunks once, and may hold some that no file has.
+    pub fn stored_bytes(&self) -> u64 {
+        match self {
+            Self::Inline(_) => 0,
+            Self::Blob(blob) => blob.len,
+            Self::Tree(tree) => tree.segments.iter().map(|it| u64::from(it.len)).sum(),
+        }
+    }
+
+    pub fn is_inline(&self) -> bool {
+        matches!(self, Self::Inline(_))
+    }
+
+    /// Refuses one whose fields disagree. `signer` is the request's user, or the outcome's worker.
+    pub fn check(&self, signer: Address) -> Result<(), MalformedBlob> {
+        match self {
+            Self::Inline(_) => Ok(()),
+            Self::Blob(blob) => Shape::of(blob).map(drop),
+            Self::Tree(tree) => tree.check(signer),
+        }
+    }
+
+    /// `None` for a tree too: see [`Self::blobs`].
     pub fn blob(&self) -> Option<&Blob> {
         match self {
-            Self::Inline(_) => None,
+            Self::Inline(_) | Self::Tree(_) => None,
             Self::Blob(blob) => Some(blob),
+        }
+    }
+
+    /// All that must be stored beside it.
+    pub fn blobs(&self) -> Vec<Blob> {
+        match self {
+            Self::Inline(_) => Vec::new(),
+            Self::Blob(blob) => vec![blob.clone()],
+            Self::Tree(tree) => tree.blobs().collect(),
+        }
+    }
+
+    pub fn blob_ids(&self) -> Vec<BlobId> {
+        match self {
+            Self::Inline(_) => Vec::new(),
+            Self::Blob(blob) => vec![blob.id],
+            Self::Tree(tree) => tree.blobs().map(|blob| blob.id).collect(),
         }
     }
 }

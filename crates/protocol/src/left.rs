@@ -12,7 +12,7 @@
 
 use crate::{
     Address, BlobId, Epoch, GrantId, Hash, Identity, JobId, KeyProof, Label, PublicKeys, Rng,
-    Signature, codec,
+    Signature, cancel_set, codec,
     compat::{self, List, Unread, Verbatim},
     handover::SetId,
     keys::KeyError,
@@ -25,7 +25,9 @@ use minicbor::{Decode, Decoder, Encode, decode};
 /// In one call of a worker, or its answer.
 pub const MAX_ITEMS: usize = 256;
 /// That one [`Cover`] may name.
-pub const MAX_BLOBS: usize = 256;
+pub const MAX_BLOBS: usize = crate::limits::MAX_SEGMENTS;
+/// At most.
+pub const COVER_BYTES_PER_BLOB: usize = 23;
 /// That a mirror names to a client. So many may stand for more.
 pub const MAX_NAMED: usize = 256;
 const PURPOSE: &str = "sealrun/1/letter";
@@ -100,6 +102,10 @@ pub enum Wish {
     /// ID is all that an administrator has to cancel.
     #[n(4)]
     Extends(#[n(0)] JobId, #[n(1)] JobId),
+    #[n(8)]
+    CancelSet(#[n(0)] cancel_set::Part),
+    #[n(9)]
+    CancelQueued(#[n(0)] Signed),
 }
 
 /// A mirror's answer to an item.
@@ -247,7 +253,7 @@ impl compat::Message for Wish {
     }
 
     fn may_skip_fields(&self) -> bool {
-        !matches!(self, Self::CancelId(_))
+        !matches!(self, Self::CancelId(_) | Self::CancelSet(_) | Self::CancelQueued(_))
     }
 }
 

@@ -22,8 +22,17 @@ pub const MAX_INLINE_BYTES: usize = 96 * KIB;
 pub const CHUNK_BYTES: usize = 4096 * KIB;
 /// The unit that is sealed, sent and asked for again.
 pub const PIECE_BYTES: usize = 128 * KIB;
-/// An archive of inputs or results. Its chunk hashes must fit in one message.
-pub const MAX_PAYLOAD_BYTES: u64 = 20 << 30;
+/// An archive in one blob. Its chunk hashes must fit in one message.
+pub const MAX_BLOB_BYTES: u64 = 20 << 30;
+/// The files and streams of a tree.
+pub const MAX_CONTENT_BYTES: u64 = 4 << 40;
+/// Those as an archive, with its listing and up to a block of padding for each MiB.
+pub const MAX_TREE_BYTES: u64 = MAX_CONTENT_BYTES + MAX_CONTENT_BYTES / 128;
+pub const MAX_SEGMENT_BYTES: u32 = 2 << 30;
+/// Of one tree. Their list must fit in one message.
+pub const MAX_SEGMENTS: usize = 4096;
+/// A tree's manifest up to this size travels inside its request or outcome.
+pub const MAX_INLINE_ROOT_BYTES: usize = 16 * KIB;
 /// Bodies under one signature. Each doubling adds 32 bytes to every one of them.
 pub const MAX_SIGNED_BATCH: usize = 256;
 
@@ -36,7 +45,7 @@ pub const ROSTER_LIFETIME_MS: u64 = 3 * DAY_MS;
 /// How long a finished job's statement is kept.
 pub const RETENTION_MS: u64 = 7 * DAY_MS;
 
-const MAX_HASHES_BYTES: usize = (MAX_PAYLOAD_BYTES / CHUNK_BYTES as u64) as usize * 34;
+const MAX_HASHES_BYTES: usize = (MAX_BLOB_BYTES / CHUNK_BYTES as u64) as usize * 34;
 const _: () = assert!(MAX_HASHES_BYTES < MAX_REQUEST_BYTES && MAX_INLINE_BYTES < MAX_REQUEST_BYTES);
 const _: () = assert!(MAX_REQUEST_BYTES + 8 * KIB < MAX_ENTRY_PAYLOAD_BYTES);
 const _: () = assert!(MAX_ENTRY_PAYLOAD_BYTES + 16 * KIB < MAX_DATAGRAM_BYTES);

@@ -25,6 +25,9 @@ use minicbor::{Decode, Encode};
 
 /// The most tags in one [`Search`].
 pub const MAX_SEARCH_TAGS: usize = 256;
+/// A log may have one tag for this many of its bytes, so that its quota bounds their memory too. A
+/// job takes several times as much for each of its tags.
+pub const BYTES_PER_TAG: u64 = 256;
 const SLIPS: Tag = [0; 16];
 
 /// Names and seals what one worker leaves for one user. It comes from the user's identity, so all
@@ -133,7 +136,10 @@ pub struct Search {
     #[n(3)]
     pub reader: KeyProof,
     #[n(4)]
-    signature: Signature,
+    pub signature: Signature,
+    /// The places of the tags that are wanted now, in a search that was signed for another to make.
+    #[cbor(n(5), with = "minicbor::bytes")]
+    pub only: Option<Vec<u8>>,
 }
 
 impl MailboxKey {
@@ -176,7 +182,7 @@ impl MailboxKey {
         Cipher::new(&Secret(self.hash("sealrun/1/mailbox/seal", &[])))
     }
 
-    fn hash(&self, label: &str, input: &[u8]) -> [u8; 32] {
+    pub(crate) fn hash(&self, label: &str, input: &[u8]) -> [u8; 32] {
         Hash::labelled(label, &[&self.0.0, input]).0
     }
 }
@@ -202,7 +208,13 @@ impl Slip {
 impl Search {
     pub fn new(reader: &Identity, worker: Address, number: u64, tags: Vec<ByteTag>) -> Self {
         let signature = reader.sign(Label::Search, &codec::encode(&(worker, &tags)));
-        Self { worker, number, tags, reader: reader.proof(), signature }
+        Self { worker, number, tags, reader: reader.proof(), signature, only: None }
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = &ByteTag> {
+        let is_wanted =
+            |place: &u8| self.only.as_ref().is_none_or(|it| it.binary_search(place).is_ok());
+        (0..=u8::MAX).zip(&self.tags).filter(move |it| is_wanted(&it.0)).map(|it| it.1)
     }
 
     /// Whether [`Self::reader`] asked for these tags.

@@ -4,7 +4,8 @@
 //! answers an empty list too, so that a client can learn its counter and notice a loss.
 
 use crate::{
-    Address, Epoch, GrantId, Identity, JobId, Label, PublicKeys, Reader, Secret, Signature, codec,
+    Address, Amount, Epoch, GrantId, Identity, JobId, Label, PublicKeys, Reader, Secret, Signature,
+    cancel_set, codec,
     compat::{self, Unread},
     history,
     job::Blob,
@@ -40,6 +41,15 @@ pub enum ClientMessage {
     /// Cancels a job that the worker already knows.
     #[n(5)]
     CancelId(#[n(0)] JobId),
+    /// Answered, once committed, by [`WorkerMessage::CancelSet`].
+    #[n(34)]
+    CancelSet(#[n(0)] cancel_set::Part),
+    /// Like [`Self::Cancel`], but spares a job that has started.
+    #[n(35)]
+    CancelQueued(#[n(0)] Signed),
+    /// Answered, once committed, by [`WorkerMessage::Move`].
+    #[n(36)]
+    Move(#[n(0)] crate::key_move::Question),
     /// Looks up a key, and watches its job.
     #[n(6)]
     Find(#[n(0)] String),
@@ -52,6 +62,9 @@ pub enum ClientMessage {
     /// Reads a running job's log from an offset. For one that has ended, it is a watch.
     #[n(9)]
     Log(#[n(0)] JobId, #[n(1)] Stream, #[n(2)] u64),
+    /// Asks for [`WorkerMessage::Early`], from the segment with this number on.
+    #[n(50)]
+    EarlyFrom(#[n(0)] JobId, #[n(1)] u32),
     /// The user has collected the job's result. A mirror short of space may now drop a large one,
     /// and a keyed one need not outlast its retention.
     #[n(10)]
@@ -92,9 +105,15 @@ pub enum ClientMessage {
     #[n(24)]
     Release(#[n(0)] JobId, #[n(1)] GrantId, #[n(2)] Option<Vec<Permit>>),
     /// From a worker: a ticket, and a job whose outcome it may read. Answered by
-    /// [`WorkerMessage::Loan`] once that job has ended.
+    /// [`WorkerMessage::Loan`] once that job has ended. A group's permit needs the job's path.
     #[n(27)]
-    Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>),
+    Borrow(#[n(0)] JobId, #[n(1)] JobId, #[n(2)] Box<Permit>, #[n(3)] Option<Vec<crate::Hash>>),
+    /// The mirrors whose keys the client has. It is answered unless they are the members.
+    #[n(51)]
+    Members(#[n(0)] Vec<Address>),
+    /// From a pool.
+    #[n(44)]
+    Pool(#[n(0)] Box<crate::pool::Order>),
     /// Asks which of these reagents' keys are taken here. The number comes back.
     #[n(58)]
     Keys(#[n(0)] u64, #[n(1)] Vec<String>),
@@ -122,6 +141,7 @@ impl compat::Message for ClientMessage {
                 | Self::Missed(_)
                 | Self::Log(..)
                 | Self::SharedBy(_)
+                | Self::Members(_)
         )
     }
 }
@@ -234,18 +254,51 @@ pub enum WorkerMessage {
     /// For this ticket.
     #[n(27)]
     Loan(#[n(0)] JobId, #[n(1)] Box<Loan>),
+    /// To a pool.
+    #[n(44)]
+    Pool(#[n(0)] Box<crate::pool::Report>),
     /// The relay is busy. See [`crate::timers::RUSH_DELAY`].
     #[n(28)]
     Rush,
+    /// The mirrors on which inputs are to be stored.
+    #[n(51)]
+    Members(#[n(0)] Vec<PublicKeys>),
+    /// The indexes of those of the request's blobs that the client is to store there now.
+    #[n(52)]
+    Lacking(#[n(0)] JobId, #[n(1)] Vec<u16>),
     /// Answers [`ClientMessage::Request`] for one that never became a job, with the job that it repeats, if any.
     #[n(31)]
     Settled(#[n(0)] JobId, #[n(1)] Option<JobId>),
+    /// The worker has this part.
+    #[n(34)]
+    CancelSet(#[n(0)] cancel_set::PartId),
+    #[n(36)]
+    Move(#[n(0)] crate::key_move::Question, #[n(1)] crate::key_move::Standing),
+    #[n(50)]
+    Early(#[n(0)] JobId, #[n(1)] Box<Early>),
     /// The places of the keys whose jobs have started, may have, or still may.
     #[n(58)]
     Keys(#[n(0)] u64, #[n(1)] Vec<u32>),
     /// One for each row that was asked about. `None` for too many, or for a user with no grant.
     #[n(56)]
     Rows(#[n(0)] u64, #[n(1)] Option<Vec<Option<row::Past>>>),
+}
+
+/// Segments of an unfinished job that can be pulled already. It promises nothing, and opens no file.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Early {
+    #[n(0)]
+    pub wrap: Secret,
+    /// How many come before these. The worker's next process may number them anew.
+    #[n(1)]
+    pub first: u32,
+    #[n(2)]
+    pub segments: Vec<crate::tree::Segment>,
+    /// The bytes of output that a quorum of the mirrors has, and that the task has written.
+    #[n(3)]
+    pub delivered: u64,
+    #[n(4)]
+    pub written: u64,
 }
 
 /// What a client needs before it signs a request.
@@ -270,12 +323,35 @@ pub struct Card {
     /// In which the worker claims its reagents' keys.
     #[n(6)]
     pub fleet: Option<Address>,
+    /// Only for a user who may run something.
+    #[n(7)]
+    pub load: Option<Box<Load>>,
+    /// Releases up to 0.4.0 take none, and ignore [`ClientMessage::Move`].
+    #[n(9)]
+    pub takes_replacements: Option<bool>,
     /// Whether a request may have a row. Releases up to 0.5.0 would refuse it.
     #[n(10)]
     pub knows_rows: Option<bool>,
     /// For asking its mirrors about reagents' keys, if the user may run any.
     #[n(12)]
     pub list_key: Option<crate::key_list::ListKey>,
+}
+
+/// How busy a worker or a pool is, with everybody's jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+pub struct Load {
+    #[n(0)]
+    pub running: u64,
+    #[n(1)]
+    pub queued: u64,
+    /// A pool counts the members that can take jobs now.
+    #[n(2)]
+    pub slots: u64,
+    /// These two are given if any task has needs.
+    #[n(3)]
+    pub used: Option<Amount>,
+    #[n(4)]
+    pub resources: Option<Amount>,
 }
 
 /// Why a worker says "not now".
@@ -367,6 +443,9 @@ pub struct TaskInfo {
     #[n(4)]
     #[cbor(default)]
     pub readers: Vec<Reader>,
+    /// What each job takes beside its slot. A pool's members may differ in that.
+    #[n(5)]
+    pub needs: Option<Amount>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode, serde::Serialize)]
@@ -392,4 +471,7 @@ pub struct ParamInfo {
     /// Whether it may be left out. Never `Some(false)`, so that older tasks keep their digests.
     #[n(8)]
     pub optional: Option<bool>,
+    /// Whether it takes a [list](crate::param::list) of files. Likewise.
+    #[n(9)]
+    pub many: Option<bool>,
 }

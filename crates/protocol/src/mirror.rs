@@ -181,6 +181,9 @@ pub struct MirrorState {
     /// The host has given its word that none of the mirror's reboots so far has hidden a restore.
     #[n(21)]
     pub is_vouched: Option<bool>,
+    /// The number of its last doubt, even if that has ended. Each reboot, restore or clone has a new one.
+    #[n(22)]
+    pub boot: Option<u64>,
     /// How many more bytes of results and inputs it can take from the worker, if there is a limit.
     #[n(8)]
     pub blob_room: Option<u64>,

@@ -2,7 +2,7 @@
 
 use crate::{job::Params, message::ParamInfo};
 use regex_lite::Regex;
-use std::str::FromStr;
+use std::{ops::Bound, str::FromStr};
 
 /// Why a value does not fit its parameter. It never repeats the value, which may be private.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +27,8 @@ pub enum ValueError {
     SentAsText,
     #[error("takes text, but was sent as a file; repeat the command")]
     SentAsFile,
+    #[error("is given twice, but takes one value")]
+    Repeated,
     #[error("must not contain a zero byte")]
     ZeroByte,
     #[error("is not usable as defined: {0}")]
@@ -55,6 +57,29 @@ pub struct Range<T> {
 pub fn check_value(info: &ParamInfo, value: &str) -> Result<(), ValueError> {
     let kind = Kind::of(info).map_err(ValueError::BadDefinition)?;
     if info.is_left_out(Some(value)) { Ok(()) } else { kind.check(info, value).map(drop) }
+}
+
+/// How a request gives a parameter several values: as `name.0000`, `name.0001` and so on. One value
+/// goes under the name itself.
+pub fn list(name: &str, values: Vec<String>) -> impl Iterator<Item = (String, String)> {
+    let is_single = values.len() == 1;
+    let item = move |place| if is_single { name.into() } else { format!("{name}.{place:04}") };
+    (0usize..).map(item).zip(values)
+}
+
+/// The parameter that an item of a [`list`] belongs to. Any other name stays as it is.
+pub fn name_of(item: &str) -> &str {
+    let is_place = |text: &str| text.len() == 4 && text.bytes().all(|it| it.is_ascii_digit());
+    item.split_once('.').filter(|it| is_place(it.1)).map_or(item, |it| it.0)
+}
+
+/// What was given for a parameter, in order, with the name of each item.
+pub fn items<'a>(
+    given: &'a Params,
+    name: &'a str,
+) -> impl Iterator<Item = (&'a String, &'a String)> {
+    let from = given.range::<str, _>((Bound::Included(name), Bound::Unbounded));
+    from.take_while(move |it| it.0.starts_with(name)).filter(move |it| name_of(it.0) == name)
 }
 
 /// With the defaults added and one spelling for each value, so that they are equal for the same work.

@@ -405,7 +405,8 @@ impl Verbatim<Word> {
 
 /// Marks a blob as deleted. A mirror whose log has the mark never serves it, even if it has a copy.
 pub fn tombstone(blob: BlobId) -> Slip {
-    notice(tombstone_tag(blob), Vec::new())
+    // A mirror would not file all of a tree's tombstones if they took less of its log.
+    notice(tombstone_tag(blob), vec![0; crate::mailbox::BYTES_PER_TAG as usize])
 }
 
 pub fn tombstone_tag(blob: BlobId) -> ByteTag {

@@ -51,7 +51,8 @@ impl Signed {
         let mut all: Vec<_> =
             bodies.into_iter().map(|body| Self { body, path: Vec::new(), signature }).collect();
         for batch in all.chunks_mut(MAX_SIGNED_BATCH) {
-            let signature = identity.sign(label, &fill_paths(label, batch).0);
+            let root = fill_paths(batch, &|it| it.leaf(label), |it| &mut it.path);
+            let signature = identity.sign(label, &root.0);
             batch.iter_mut().for_each(|signed| signed.signature = signature);
         }
         all
@@ -94,19 +95,23 @@ impl Verifier {
     }
 }
 
-/// Returns the root.
-fn fill_paths(label: Label, batch: &mut [Signed]) -> Hash {
-    if let [only] = batch {
-        return only.leaf(label);
+/// Returns the root. There must be an item.
+pub(crate) fn fill_paths<T>(
+    items: &mut [T],
+    leaf: &impl Fn(&T) -> Hash,
+    path: fn(&mut T) -> &mut Vec<Hash>,
+) -> Hash {
+    if let [only] = items {
+        return leaf(only);
     }
-    let (left, right) = batch.split_at_mut(batch.len() / 2);
-    let (left_root, right_root) = (fill_paths(label, left), fill_paths(label, right));
-    left.iter_mut().for_each(|signed| signed.path.push(right_root));
-    right.iter_mut().for_each(|signed| signed.path.push(left_root));
+    let (left, right) = items.split_at_mut(items.len() / 2);
+    let (left_root, right_root) = (fill_paths(left, leaf, path), fill_paths(right, leaf, path));
+    left.iter_mut().for_each(|item| path(item).push(right_root));
+    right.iter_mut().for_each(|item| path(item).push(left_root));
     parent(left_root, right_root)
 }
 
 /// Sorting the pair means that a path needs no directions.
-fn parent(a: Hash, b: Hash) -> Hash {
+pub(crate) fn parent(a: Hash, b: Hash) -> Hash {
     Hash::labelled("sealrun/1/node", &[&a.min(b).0, &a.max(b).0])
 }

@@ -87,6 +87,19 @@ pub const RIVAL_PATIENCE: Duration = secs(10);
 const _: () = assert!(shorter(FENCE_PROBE.saturating_add(RIVAL_PROBE), FENCE_WAIT));
 const _: () = assert!(shorter(RIVAL_PROBE, RIVAL_PATIENCE));
 
+// A coordinator or a pool, and its standbys.
+
+/// How often a standby asks whether the running copy is there, and reads the journal's new entries.
+pub const PULSE: Duration = secs(1);
+/// The least silence after which it takes over.
+pub const TAKE_OVER_AFTER: Duration = secs(3);
+/// The same for a copy that has yet to answer in its term. A new pool first waits for the coordinator.
+pub const TAKEOVER_LASTS: Duration = secs(8);
+
+const _: () = assert!(shorter(PULSE.saturating_mul(2), TAKE_OVER_AFTER));
+const _: () = assert!(shorter(LONGEST_REDIAL, TAKE_OVER_AFTER));
+const _: () = assert!(shorter(TAKE_OVER_AFTER, TAKEOVER_LASTS));
+
 // Moving pieces.
 
 /// The longest gap between two probes of a peer that is silent.

@@ -30,9 +30,9 @@ fn understands<T: for<'b> minicbor::Decode<'b, ()> + Encode<()>>(sent: impl Enco
 fn an_unknown_field_or_variant_is_found_at_any_depth() {
     let files = &BTreeMap::from([("reads", "out/reads")]);
     assert!(understands::<Vec<Source>>([(WORKER, JOB, files)]));
-    assert!(understands::<Vec<Source>>([(WORKER, JOB, files, NULL, NULL, NULL)]));
-    assert!(!understands::<Vec<Source>>([(WORKER, JOB, files, NULL, NULL, false)]));
-    let by_name = BTreeMap::from([("a", (WORKER, JOB, files, NULL, 0))]);
+    assert!(understands::<Vec<Source>>([(WORKER, JOB, files, NULL, NULL, NULL, NULL, NULL)]));
+    assert!(!understands::<Vec<Source>>([(WORKER, JOB, files, NULL, NULL, NULL, NULL, false)]));
+    let by_name = BTreeMap::from([("a", (WORKER, JOB, files, NULL, NULL, NULL, 0))]);
     assert!(!understands::<BTreeMap<String, Source>>(by_name));
     assert!(!understands::<Reader>((0, "ada", "until May")));
     assert!(!understands::<policy::Question>((WORKER, [1, 2], WORKER, (1, 1), (29, "claim"))));

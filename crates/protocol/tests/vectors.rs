@@ -90,6 +90,8 @@ fn make() -> Value {
         plain_inputs: None,
         key_status: None,
         row: None,
+        priority: None,
+        replaces: None,
         readers: None,
         files: None,
         sources: None,

@@ -85,6 +85,10 @@ impl Quotas {
         }
     }
 
+    pub fn institute(&self, worker: Address) -> Option<String> {
+        self.accounts.get(&worker).cloned()
+    }
+
     /// What is left of the quota of the worker's institute.
     pub fn room(&self, worker: Address) -> u64 {
         let used = self.accounts.get(&worker).map(|name| self.institutes[name]);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::time::Duration;
 
 use sealrun_protocol::JobId;
 
@@ -16,7 +17,8 @@ const CLAIMED: u64 = 1 << 63;
 const IS_SEALED: usize = 0;
 const EXPECTS_STARTS: usize = 1;
 const CELLS_USED: usize = 2;
-const HEADER_WORDS: usize = 3;
+const PATIENCE_MS: usize = 3;
+const HEADER_WORDS: usize = 4;
 
 /// The ticket while the offer is open, and then [`claim_of`] it or `FREE`. The job's ID follows.
 type Cell = [AtomicU64; 5];
@@ -114,6 +116,14 @@ impl Claims {
 
     pub(crate) fn expects_starts(&self) -> bool {
         self.words()[EXPECTS_STARTS].load(SeqCst) != 0
+    }
+
+    pub(crate) fn set_patience(&self, patience: Duration) {
+        self.words()[PATIENCE_MS].store(patience.as_millis() as u64, Relaxed);
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_millis(self.words()[PATIENCE_MS].load(Relaxed))
     }
 
     fn state(&self, ticket: Ticket) -> &AtomicU64 {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
+use std::time::Duration;
 
 use sealrun_protocol::JobId;
 
@@ -104,6 +105,10 @@ impl<W: Wires> Queue<W> {
 
     pub fn expect_starts(&self, expects: bool) {
         self.claims.expect_starts(expects);
+    }
+
+    pub fn set_patience(&self, patience: Duration) {
+        self.claims.set_patience(patience);
     }
 
     pub fn recall(&mut self) -> Vec<JobId> {

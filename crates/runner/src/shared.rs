@@ -93,7 +93,7 @@ impl SharedQueue {
 
 impl Wires for Channels {
     fn offer(&mut self, offer: &Offer) -> io::Result<()> {
-        self.offers.try_send(&wire::encode(offer)?)
+        self.offers.try_send_any(&wire::encode(offer)?)
     }
 
     fn stop(&mut self, slot: u16, stop: Stop) {

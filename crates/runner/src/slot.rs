@@ -1,6 +1,7 @@
 //! A shim's decisions about its jobs: whether one may be spawned, and what the next worker is told.
 
 use std::io;
+use std::time::Duration;
 
 use sealrun_protocol::{Hash, JobId};
 
@@ -46,6 +47,11 @@ impl Slot {
     /// Whether the offer could be claimed just now.
     pub fn is_open(&self, ticket: Ticket) -> bool {
         self.claims.is_open(ticket)
+    }
+
+    /// See [`crate::Runner::set_patience`].
+    pub fn patience(&self) -> Duration {
+        self.claims.patience()
     }
 
     /// False if the offer has been withdrawn.

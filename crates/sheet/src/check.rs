@@ -5,12 +5,14 @@ use std::path::{Component, Path, PathBuf};
 
 use sealrun_archive::Inputs;
 use sealrun_client::FileUrl;
-use sealrun_protocol::job::Params;
+use sealrun_protocol::job::{Params, Priority};
 use sealrun_protocol::job_key::{self, BadKey, Case, form};
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
+use sealrun_protocol::param::{items, list};
 use sealrun_protocol::{Address, Hash};
 
 use super::columns::{is_alike, plain};
+use super::json_lines::{ITEM_MARK, NOT_SCALAR};
 use super::{Columns, Job, Problem, Row};
 
 /// Each worker that a sheet names, or why its tasks are not known.
@@ -74,7 +76,7 @@ pub fn check(
                         .unless_spent
                         .push((index, Problem::in_cell(row.number, "key", why)));
                 }
-                let params = checker.fit_params(&row, task);
+                let (params, priority) = checker.fit_params(&row, task);
                 let cells = Vec::from_iter(row.cells.iter().map(|it| (&it.heading, &it.value)));
                 let cells = digest("sealrun/1/sheet/cells", worker, task, cells);
                 let Row { number, worker: name, task: task_name, key, .. } = row;
@@ -88,10 +90,11 @@ pub fn check(
                         .params
                         .iter()
                         .filter(|it| it.kind == "file")
-                        .filter_map(|it| params.get(&it.name).cloned())
+                        .flat_map(|it| items(&params, &it.name).map(|(_, path)| path.clone()))
                         .collect(),
                     meaning: meaning(worker, task, &params),
                     cells,
+                    priority,
                     params,
                 });
                 places.push((worker, task));
@@ -158,17 +161,28 @@ fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
 }
 
 impl Checker<'_> {
-    fn fit_params(&mut self, row: &Row, task: &TaskInfo) -> Params {
+    fn fit_params(&mut self, row: &Row, task: &TaskInfo) -> (Params, Option<Priority>) {
+        let mut priority = row.priority;
         let (mut params, mut strays, columns) = (Params::new(), Vec::new(), self.columns);
         let mut report =
             |column: &str, why| self.problems.push(Problem::in_cell(row.number, column, why));
         for cell in &row.cells {
             let Some(param) = find_param(task, &cell.heading) else {
-                strays.push(&cell.heading);
+                // Another program's sheet may have such a column, with words of its own.
+                let may_skip = columns.may_skip(&cell.heading) && !columns.is_mapped(&cell.heading);
+                let text = cell.value.as_deref().unwrap_or_default();
+                match is_alike(&cell.heading, "priority").then(|| text.parse::<Priority>()) {
+                    Some(Ok(given)) => priority = Some(given),
+                    Some(Err(why)) if !may_skip => report(&cell.heading, why.into()),
+                    _ => strays.push(&cell.heading),
+                }
                 continue;
             };
             let value = cell.value.clone().map(|value| respell(&param.kind, &value));
-            if let Err(why) = value.clone().and_then(|value| check_value(param, &value, self.dir)) {
+            let values = value.and_then(|value| split(param, value));
+            let check =
+                |all: Vec<String>| all.iter().try_for_each(|it| check_value(param, it, self.dir));
+            if let Err(why) = values.clone().and_then(check) {
                 report(&cell.heading, why);
             }
             if let (Ok(text), "int" | "float") = (&cell.value, param.kind.as_str()) {
@@ -184,13 +198,14 @@ impl Checker<'_> {
                 }
             }
             self.checked.has_files |= param.kind == "file";
-            if params.insert(param.name.clone(), value.unwrap_or_default()).is_some()
-                && cell.value.is_ok()
-            {
+            if items(&params, &param.name).next().is_some() && values.is_ok() {
                 report(&cell.heading, "it is given twice".into());
             }
+            params.extend(list(&param.name, values.unwrap_or_else(|_| vec![String::new()])));
         }
-        let unset = Vec::from_iter(task.params.iter().filter(|it| !params.contains_key(&it.name)));
+        let unset = Vec::from_iter(
+            task.params.iter().filter(|it| items(&params, &it.name).next().is_none()),
+        );
         // Any column may be meant for it, and a reagent gets no second try.
         let has_column =
             |name| columns.is_mapped(name) || self.headings.iter().any(|it| is_alike(it, name));
@@ -217,7 +232,21 @@ impl Checker<'_> {
         for param in unset.iter().filter(|param| is_needed(param)) {
             report(&param.name, format!("the task {} needs a value here", task.name));
         }
-        params
+        (params, priority)
+    }
+}
+
+/// The values in a cell. Only a parameter that takes many files can have several.
+fn split(param: &ParamInfo, cell: String) -> Result<Vec<String>, String> {
+    let values: Vec<String> = match (param.many, cell.strip_prefix(ITEM_MARK)) {
+        (Some(true), Some(items)) => items.split(ITEM_MARK).map(Into::into).collect(),
+        (Some(true), None) => cell.split('|').map(|it| it.trim().into()).collect(),
+        (_, Some(_)) => return Err(NOT_SCALAR.into()),
+        (_, None) => vec![cell],
+    };
+    match values.len() > 1 && values.iter().any(String::is_empty) {
+        true => Err("one of its paths is empty".into()),
+        false => Ok(values),
     }
 }
 
@@ -358,6 +387,9 @@ fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Pr
 fn with_defaults(params: &Params, task: &TaskInfo) -> Vec<Option<String>> {
     let value = |param: &ParamInfo| match params.get(&param.name) {
         Some(given) => (!param.is_left_out(Some(given))).then(|| given.clone()),
+        None if items(params, &param.name).next().is_some() => {
+            Some(items(params, &param.name).map(|it| format!("{ITEM_MARK}/{}/", it.1)).collect())
+        }
         None => param.default.as_ref().map(|default| respell(&param.kind, default)),
     };
     task.params.iter().map(value).collect()

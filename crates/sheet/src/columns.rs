@@ -5,7 +5,7 @@ use std::str::FromStr;
 use clap::Args;
 use sealrun_protocol::job_key::{BadKey, MISSING, is_rounded};
 
-use super::{Problem, Row, is_comment};
+use super::{Priority, Problem, Row, is_comment};
 
 #[derive(Args, Default)]
 pub struct Columns {
@@ -19,6 +19,9 @@ pub struct Columns {
     /// 'reads=fastq/{Sample_ID}.fastq'. May be repeated
     #[arg(long = "column", value_name = "PARAM=HEADING", value_parser = source)]
     sources: Vec<(String, Source)>,
+    /// Give every row this value. May be repeated
+    #[arg(long = "param", value_name = "PARAM=VALUE", value_parser = constant)]
+    constants: Vec<(String, Source)>,
     /// Make each row's key from its cells, as in 'run7-{Sample_ID}'
     #[arg(long, value_name = "PATTERN")]
     pub key: Option<Pattern>,
@@ -47,6 +50,7 @@ pub struct Line {
     pub worker: Option<Cell>,
     pub task: Option<Cell>,
     pub key: Option<Cell>,
+    pub priority: Option<Priority>,
     pub others: Vec<Cell>,
     pub has_semicolons: bool,
 }
@@ -79,7 +83,7 @@ impl Columns {
     }
 
     pub fn is_mapped(&self, param: &str) -> bool {
-        self.sources.iter().any(|(name, _)| is_alike(name, param))
+        self.sources.iter().chain(&self.constants).any(|(name, _)| is_alike(name, param))
     }
 
     pub fn row(&self, mut line: Line) -> Result<Row, Problem> {
@@ -91,7 +95,7 @@ impl Columns {
         });
         let is_made_of_gaps = self.key.iter().chain(mapped).any(|it| it.has_only_gaps(&line));
         let mut params = Vec::new();
-        for (param, source) in &self.sources {
+        for (param, source) in self.sources.iter().chain(&self.constants) {
             let value = match source {
                 Source::Column(heading) => line.cell(heading).map(|cell| match &cell.value {
                     Ok(key) if is_alike(param, "key") && is_comment(key) => {
@@ -134,8 +138,17 @@ impl Columns {
         let (worker, task) =
             (worker.ok_or_else(|| empty("worker"))?, task.ok_or_else(|| empty("task"))?);
         let is_key_missing = is_made_of_gaps || key.as_deref().is_some_and(is_gap);
-        let has_semicolons = line.has_semicolons;
-        Ok(Row { number, worker, task, key, is_key_missing, cells: params, has_semicolons })
+        let Line { priority, has_semicolons, .. } = line;
+        Ok(Row {
+            number,
+            worker,
+            task,
+            key,
+            is_key_missing,
+            priority,
+            cells: params,
+            has_semicolons,
+        })
     }
 
     pub fn named(&self) -> impl Iterator<Item = &str> {
@@ -226,6 +239,12 @@ pub fn is_alike(a: &str, b: &str) -> bool {
 
 pub fn plain(heading: &str) -> impl Iterator<Item = char> {
     heading.chars().flat_map(char::to_lowercase).map(|c| if " -".contains(c) { '_' } else { c })
+}
+
+fn constant(text: &str) -> Result<(String, Source), &'static str> {
+    let (param, value) =
+        text.split_once('=').filter(|it| !it.0.is_empty()).ok_or("write it as PARAM=VALUE")?;
+    Ok((param.into(), Source::Pattern(Pattern(vec![(value.into(), None)]))))
 }
 
 fn source(text: &str) -> Result<(String, Source), &'static str> {

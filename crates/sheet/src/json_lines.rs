@@ -1,4 +1,4 @@
-//! One JSON object for each job: `{"worker", "task", "params", "key"}`.
+//! One JSON object for each job: `{"worker", "task", "params", "key", "priority"}`.
 
 use std::fmt;
 
@@ -12,6 +12,10 @@ use super::{
     header::is_padding,
     is_comment,
 };
+
+pub const NOT_SCALAR: &str = "give a string, a number, true or false";
+/// In a cell that holds a list, this goes before each item. No value can contain it.
+pub const ITEM_MARK: char = '\0';
 
 pub fn is_json(text: &str) -> bool {
     lines(text).find(|(_, line)| !is_comment(line)).is_some_and(|(_, line)| line.starts_with('{'))
@@ -36,6 +40,7 @@ struct Object {
     task: Option<String>,
     key: Option<Box<RawValue>>,
     params: Option<Pairs>,
+    priority: Option<String>,
 }
 
 /// An object with its repeated names kept, so that the check can name them. A map would drop one.
@@ -53,19 +58,32 @@ fn line(number: usize, text: &str) -> Result<Line, Problem> {
         Problem::in_row(number, format!("{message}; each line must be one whole JSON object"))
     })?;
     let cell = |heading: String, value: &RawValue| {
-        let value = scalar(value).ok_or_else(|| "give a string, a number, true or false".into());
+        let value = scalar(value).ok_or_else(|| NOT_SCALAR.into());
         Cell { heading, value }
+    };
+    let param = |(heading, value): (String, Box<RawValue>)| match list(&value) {
+        Some(list) => Cell { heading, value: Ok(list) },
+        None => cell(heading, &value),
     };
     let params = object.params.unwrap_or_default().0.into_iter();
     let params = params.filter(|(_, value)| value.get() != "null");
+    let priority = object.priority.map(|it| it.parse()).transpose();
     Ok(Line {
         number,
+        priority: priority.map_err(|why: &str| Problem::in_cell(number, "priority", why))?,
         worker: object.worker.map(|name| Cell::new("worker", name)),
         task: object.task.map(|name| Cell::new("task", name)),
         key: object.key.map(|key| cell("key".into(), &key)),
-        others: params.map(|(name, value)| cell(name, &value)).collect(),
+        others: params.map(param).collect(),
         has_semicolons: false,
     })
+}
+
+fn list(value: &RawValue) -> Option<String> {
+    let items: Vec<String> =
+        value.get().starts_with('[').then(|| serde_json::from_str(value.get()))?.ok()?;
+    let marked = |item: &String| (!item.contains(ITEM_MARK)).then(|| format!("{ITEM_MARK}{item}"));
+    if items.is_empty() { Some(ITEM_MARK.into()) } else { items.iter().map(marked).collect() }
 }
 
 /// A number keeps its digits as written: going through a float would round a long barcode.

@@ -14,7 +14,10 @@ mod table;
 use std::fmt;
 use std::io::{self, Read};
 
-use sealrun_protocol::{Address, Hash, job::Params};
+use sealrun_protocol::{
+    Address, Hash,
+    job::{Params, Priority},
+};
 
 pub use check::{Catalogue, Checked, Known, check, find_task};
 pub use columns::Columns;
@@ -53,6 +56,8 @@ pub struct Row {
     pub key: Option<String>,
     /// All the cells that make the key are some program's word for an empty one.
     is_key_missing: bool,
+    /// Of a JSON line. A table's is among its cells, since the task may have such a parameter.
+    priority: Option<Priority>,
     /// Those that may be parameters.
     cells: Vec<Cell>,
     /// Spreadsheets separate cells with these where the comma is the decimal mark.
@@ -69,6 +74,7 @@ pub struct Job {
     pub params: Params,
     /// The values of its `file` parameters.
     pub files: Vec<String>,
+    pub priority: Option<Priority>,
     /// Its worker and parameters, however the one is named and its files' paths are written.
     pub meaning: Hash,
     /// Its worker and cells, which stay the same when the lab edits the task.

@@ -35,6 +35,7 @@ struct State {
     operations_left: Option<u64>,
     capacity: Option<u64>,
     quota: Option<u64>,
+    shown_free: Option<u64>,
     /// The sectors of each visible file that take no room.
     holes: BTreeMap<String, BTreeSet<usize>>,
     /// The sector of a file that cannot be read.
@@ -151,6 +152,11 @@ impl FakeDisk {
     /// A limit that only [`Disk::is_over_quota`] shows.
     pub fn set_quota(&self, bytes: Option<u64>) {
         self.state().quota = bytes;
+    }
+
+    /// It keeps its size, and shows at most this much free, as if others' files took the rest.
+    pub fn crowd(&self, free: Option<u64>) {
+        self.state().shown_free = free;
     }
 
     /// Calls off the faults that have been arranged. A sync that has failed stays failed.
@@ -311,7 +317,8 @@ impl Disk for FakeDisk {
 
     fn capacity(&self) -> io::Result<crate::Capacity> {
         let state = self.state();
-        Ok(crate::Capacity { size: state.free() + state.used(), free: state.free() })
+        let free = state.free().min(state.shown_free.unwrap_or(u64::MAX));
+        Ok(crate::Capacity { size: state.free() + state.used(), free })
     }
 
     fn is_over_quota(&self, bytes: u64) -> bool {

@@ -50,6 +50,10 @@ pub trait Folder: Send + Sync {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives a file a second name, in this folder. Not every disk can. It is for mirrors only: a
+    /// home has no hard links, since tools that copy or sync it do not keep them.
+    fn link(&self, original: &Path, name: &str) -> io::Result<()>;
+
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Removes this folder, with all that is in it.
@@ -187,6 +191,20 @@ impl Folder for RealFolder {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn link(&self, original: &Path, name: &str) -> io::Result<()> {
+        // Not every file system on Windows can remove a name of a file that is open.
+        if cfg!(windows) {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let link = || fs::hard_link(original, self.0.join(name));
+        match link() {
+            Err(error) if error.kind() == ErrorKind::NotFound && original.exists() => {
+                create_private_dir(&self.0).and_then(|()| link())
+            }
+            linked => linked,
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

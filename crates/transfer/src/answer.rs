@@ -2,6 +2,7 @@
 
 use crate::{
     pieces::{Piece, Pieces},
+    sequence::root_of,
     voucher,
     wire::{MAX_PULL_PIECES, Message, Pull, Spans, Ticket},
 };
@@ -17,6 +18,8 @@ use std::{collections::VecDeque, num::NonZero, ops::Range, sync::Arc};
 
 const REMEMBERED_PULLS: NonZero<usize> = NonZero::new(8192).unwrap();
 const REMEMBERED_PASSES: NonZero<usize> = NonZero::new(512).unwrap();
+/// More than the most segments need.
+const LONGEST_PATH: usize = 16;
 
 /// Sealed pieces that can be served. Both calls may block.
 pub trait ReadPieces: Send + Sync {
@@ -67,8 +70,10 @@ impl Pulls {
         }
         pull.pieces.0.truncate(MAX_PULL_PIECES);
         pull.pieces.0.shrink_to_fit();
-        let claim = Hash::of(&codec::encode(&(pull.blob, pull.pass)));
-        let signer = *self.askers.get_or_insert(claim, || pull.pass.verify(pull.blob));
+        let path = pull.path.take().filter(|path| path.len() <= LONGEST_PATH);
+        let root = root_of(pull.blob, &path.unwrap_or_default());
+        let claim = Hash::of(&codec::encode(&(root, pull.pass)));
+        let signer = *self.askers.get_or_insert(claim, || pull.pass.verify(root));
         Some(Read { from, signer, pull })
     }
 }

@@ -3,17 +3,18 @@
 use crate::{
     pieces::{Piece, Pieces},
     puller::{Puller, Request},
+    sequence::Sequence,
     window::MAX_WINDOW,
-    wire::{Message, Pass, Pull, Spans, Ticket},
+    wire::{MAX_PUSHED_PIECES, Message, Pass, Pull, Spans, Ticket},
 };
 use bytes::Bytes;
 use lru::LruCache;
 use sealrun_protocol::{
     Address, BlobId, Identity, Rng,
-    blob::{Shape, TAG_BYTES},
+    blob::TAG_BYTES,
     route::{LinkCommand, Route},
 };
-use std::{collections::BTreeMap, num::NonZero, time::Duration};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc, time::Duration};
 
 /// Pieces that all of a party's downloads together may have asked for and not yet stored.
 const SHARED_PIECES: usize = 384;
@@ -30,18 +31,20 @@ const BATCH_PIECES: usize = 16;
 const BACKLOG_WEIGHT: usize = 8;
 /// Stands for the source of a piece that was not pulled.
 const UNASKED: u32 = u32::MAX;
+/// A ticket's `source` has the source in so many low bits, and the blob above them.
+const SOURCE_BITS: u32 = 8;
 const REMEMBERED_SOURCES: NonZero<usize> = NonZero::new(256).unwrap();
 
-/// One blob's transfer. Feed it with `handle*`, then drain [`Download::poll_batch`] and, while the
-/// link is up, [`Download::poll_commands`]. End it with [`Download::rest`].
+/// One payload's transfer. Feed it with `handle*`, then drain [`Download::poll_batch`] and, while
+/// the link is up, [`Download::poll_commands`]. End it with [`Download::rest`].
 pub struct Download {
     /// Bytes of pieces that have arrived, repeats included.
     pub received: u64,
-    /// Whether whoever offers the blob becomes a source.
-    pub takes_offers: bool,
     /// Each answer's ticket names it.
     pub transfer: u64,
+    /// The root of its blobs.
     pub blob: BlobId,
+    sequence: Arc<Sequence>,
     worker: Address,
     pass: Pass,
     most_at_risk: usize,
@@ -68,8 +71,10 @@ pub struct Shared {
 pub enum Arrival {
     Piece(Ticket, u32, Bytes),
     Has(Ticket, Spans),
-    Offer(Route),
-    Taken,
+    /// A piece that nobody asked for.
+    Push(u32, Bytes),
+    /// The sources may have more than they last said.
+    Grown,
     /// The link has a new connection.
     Up,
     Absent(Route),
@@ -91,18 +96,20 @@ impl Shared {
 impl Download {
     /// `transfer` must differ from the asker's others.
     pub fn new(asker: &Identity, worker: Address, blob: BlobId, len: u64, transfer: u64) -> Self {
-        Self::with_pass(Pass::new(asker, blob), worker, blob, len, transfer)
+        let sequence = Sequence::new([(blob, len)]).into();
+        Self::with_pass(Pass::new(asker, blob), worker, sequence, transfer)
     }
 
-    pub fn with_pass(pass: Pass, worker: Address, blob: BlobId, len: u64, transfer: u64) -> Self {
+    /// All its pieces go by their numbers in `sequence`.
+    pub fn with_pass(pass: Pass, worker: Address, sequence: Arc<Sequence>, transfer: u64) -> Self {
         Self {
             received: 0,
-            takes_offers: false,
             transfer,
-            blob,
+            blob: sequence.root(),
             worker,
             pass,
-            most_at_risk: (Shape { len }.pieces() as usize / AT_RISK_ONE_IN).max(LEAST_AT_RISK),
+            most_at_risk: (sequence.pieces() as usize / AT_RISK_ONE_IN).max(LEAST_AT_RISK),
+            sequence,
             puller: Puller::default(),
             waiting: BTreeMap::new(),
             storing: (0, 0),
@@ -136,8 +143,10 @@ impl Download {
 
     pub fn handle(&mut self, arrival: Arrival, shared: &mut Shared, now: Duration) {
         match arrival {
-            Arrival::Piece(Ticket { source, stamp, .. }, index, sealed) => {
+            Arrival::Piece(ticket @ Ticket { stamp, .. }, index, sealed) => {
                 self.received += sealed.len() as u64;
+                let Some((source, blob)) = self.named_by(ticket) else { return };
+                let Some(index) = self.sequence.pieces_of(blob).nth(index as usize) else { return };
                 // Only a relay that sends what nobody asked for can fill this.
                 let has_room = self.waiting.len() < 2 * MAX_WINDOW;
                 if has_room && self.puller.handle_piece(source, stamp, index, now) {
@@ -148,15 +157,20 @@ impl Download {
                 }
             }
             Arrival::Has(ticket, spans) => {
-                self.puller.handle_has(ticket.source, ticket.stamp, spans.pieces(), now);
+                let Some((source, blob)) = self.named_by(ticket) else { return };
+                let (held, blob) =
+                    (self.sequence.join(blob, &spans.pieces()), self.sequence.pieces_of(blob));
+                self.puller.handle_has(source, ticket.stamp, (blob, held), now);
             }
-            Arrival::Offer(from) if self.takes_offers => {
-                self.puller.add_source(from, false, now);
-                self.puller.presume(from);
+            Arrival::Push(index, sealed) => {
+                if index < MAX_PUSHED_PIECES && self.puller.take(index) {
+                    self.waiting.insert(index, (UNASKED, sealed));
+                }
             }
+            Arrival::Grown => self.puller.review(now),
             // A dial's time must not count as the sources' silence.
             Arrival::Up if self.has_asked => self.puller.handle_up(now),
-            Arrival::Offer(_) | Arrival::Taken | Arrival::Up => {}
+            Arrival::Up => {}
             Arrival::Absent(route) => self.puller.handle_absent(route, now),
         }
     }
@@ -198,11 +212,7 @@ impl Download {
         let unstored = self.waiting.len() * BACKLOG_WEIGHT + self.storing.1;
         let mut commands = Vec::new();
         while let Some(request) = self.puller.poll_request(share.saturating_sub(unstored), now) {
-            let Request { source, route, stamp, pieces } = request;
-            let ticket = Ticket { transfer: self.transfer, source, stamp };
-            let (worker, blob, pieces) = (self.worker, self.blob, Spans::of(&pieces));
-            let pull = Message::Pull(Pull { ticket, worker, blob, pieces, pass: self.pass });
-            commands.push(pull.to(route, Bytes::new()));
+            commands.extend(self.pulls(request));
         }
         self.set_busy(unstored + self.puller.in_flight() > 0, shared);
         commands
@@ -232,6 +242,38 @@ impl Download {
     pub fn rest(&mut self, shared: &mut Shared) {
         self.storing = (0, 0);
         self.set_busy(false, shared);
+    }
+
+    /// One for each blob that the request is about.
+    fn pulls(&self, request: Request) -> impl Iterator<Item = LinkCommand> {
+        let Request { source, route, stamp, pieces } = request;
+        let mut asked = BTreeMap::<_, Spans>::new();
+        if pieces.is_empty() {
+            let piece = self.puller.in_doubt(source);
+            asked.extend(self.sequence.split(piece..piece + 1).map(|it| (it.0, Spans::default())));
+        }
+        for (blob, range) in pieces.into_iter().flat_map(|range| self.sequence.split(range)) {
+            asked.entry(blob).or_default().0.push((range.start, range.end));
+        }
+        asked.into_iter().map(move |(blob, pieces)| {
+            let source = source | (blob as u32) << SOURCE_BITS;
+            let pull = Pull {
+                ticket: Ticket { transfer: self.transfer, source, stamp },
+                worker: self.worker,
+                blob: self.sequence.ids()[blob],
+                pieces,
+                pass: self.pass,
+                path: Some(self.sequence.path(blob)).filter(|path| !path.is_empty()),
+            };
+            Message::Pull(pull).to(route, Bytes::new())
+        })
+    }
+
+    /// The source, and the blob.
+    fn named_by(&self, ticket: Ticket) -> Option<(u32, usize)> {
+        let (source, blob) =
+            (ticket.source % (1 << SOURCE_BITS), (ticket.source >> SOURCE_BITS) as usize);
+        (blob < self.sequence.ids().len()).then_some((source, blob))
     }
 
     fn is_idle(&self) -> bool {

@@ -1,15 +1,16 @@
 //! Shares one link among a client's transfers.
 
 use super::{
-    answer::Pulls,
+    Task,
     download::Shared,
-    server::{Lookup, Server},
+    now,
+    side_links::{IDLE, SideLinks},
     wire::{Message, Ticket},
 };
-use sealrun_link::{Link, LinkSender};
+use sealrun_link::{Link, LinkConfig, LinkSender};
 use sealrun_protocol::{
-    BlobId, Envelope, Identity, Rng, codec,
-    route::{LinkEvent, Route},
+    Address, Envelope, Identity, Rng, codec,
+    route::{Delivery, LinkCommand, LinkEvent, Route},
 };
 use std::{
     collections::HashMap,
@@ -57,22 +58,17 @@ struct Mailboxes(Arc<Mutex<Addressees>>);
 
 #[derive(Default)]
 struct Addressees {
-    by_transfer: HashMap<u64, Addressee>,
+    by_transfer: HashMap<u64, mpsc::Sender<Arrival>>,
     was_up: bool,
     listener: Option<mpsc::Sender<LinkEvent>>,
-}
-
-struct Addressee {
-    blob: BlobId,
-    sender: mpsc::Sender<Arrival>,
+    sides: SideLinks,
 }
 
 impl Exchange {
-    /// Pulls are answered from `lookup`.
-    pub fn new(identity: Arc<Identity>, connect: Connect, lookup: Lookup) -> Self {
+    pub fn new(identity: Arc<Identity>, connect: Connect) -> Self {
         let mailboxes = Mailboxes::default();
         let addressees = mailboxes.clone();
-        let start = move || Running::start(connect, |link| route(link, lookup, addressees));
+        let start = move || Running::start(connect, |link| route(link, addressees));
         let downloads = Arc::new(Shared::new(Rng::system()).into());
         let running = Arc::new(LazyLock::new(Box::new(start) as Box<_>));
         Self { identity, mailboxes, downloads, running }
@@ -83,10 +79,28 @@ impl Exchange {
         &self.running.link
     }
 
-    pub fn mailbox(&self, blob: BlobId) -> Mailbox {
+    /// Lets large downloads dial their sources' nodes, at any of these URLs.
+    pub fn allow_side_links(&self, config: LinkConfig) {
+        self.mailboxes.lock().sides.settings = Some((config, self.identity.clone()));
+    }
+
+    /// Sends a pull by the shortest way to its source.
+    pub fn pull(&self, command: LinkCommand) {
+        let side = match &command {
+            LinkCommand::Send(datagram)
+                if let [(Route::Service { address, .. }, _)] = datagram.to[..] =>
+            {
+                self.mailboxes.lock().sides.link_to(address, now()).cloned()
+            }
+            _ => None,
+        };
+        side.as_ref().unwrap_or(self.link()).send(command);
+    }
+
+    pub fn mailbox(&self) -> Mailbox {
         let (sender, arrivals) = mpsc::channel(QUEUED_ARRIVALS);
         let (transfer, mut addressees) = (Rng::system().u64(), self.mailboxes.lock());
-        addressees.by_transfer.insert(transfer, Addressee { blob, sender });
+        addressees.by_transfer.insert(transfer, sender);
         Mailbox { transfer, arrivals, was_up: addressees.was_up, mailboxes: self.mailboxes.clone() }
     }
 
@@ -156,7 +170,23 @@ impl Mailboxes {
 impl Addressees {
     fn answer(&self, ticket: Ticket, arrival: Arrival) {
         if let Some(to) = self.by_transfer.get(&ticket.transfer) {
-            let _ = to.sender.try_send(arrival);
+            let _ = to.try_send(arrival);
+        }
+    }
+
+    fn deliver(&self, delivery: Delivery) {
+        let message = match Envelope::decode(&delivery.head) {
+            Ok(Envelope::Bulk(bytes)) => codec::decode(&bytes),
+            Ok(_) => return self.pass_on(LinkEvent::Delivery(delivery)),
+            Err(error) => Err(error),
+        };
+        match message {
+            Ok(Message::Piece(ticket, index)) => {
+                self.answer(ticket, Arrival::Piece(ticket, index, delivery.data))
+            }
+            Ok(Message::Has(ticket, spans)) => self.answer(ticket, Arrival::Has(ticket, spans)),
+            Ok(Message::Pull(_) | Message::Offer(_) | Message::Taken(_) | Message::Push(..)) => {}
+            Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
         }
     }
 
@@ -164,60 +194,52 @@ impl Addressees {
         let _ = self.listener.as_ref().map(|listener| listener.try_send(event));
     }
 
-    /// To each transfer of one blob, or of any.
-    fn tell(&self, blob: Option<BlobId>, arrival: Arrival) {
-        let chosen = self.by_transfer.values().filter(|to| blob.is_none_or(|blob| blob == to.blob));
-        for to in chosen {
-            let _ = to.sender.try_send(arrival.clone());
+    fn tell_all(&self, arrival: Arrival) {
+        self.by_transfer.values().for_each(|to| _ = to.try_send(arrival.clone()));
+    }
+}
+
+async fn route(link: Link, mailboxes: Mailboxes) {
+    let serve = |side, mirror| Task::spawn(route_side(side, mirror, mailboxes.clone()));
+    loop {
+        let event = link.recv().await;
+        let mut addressees = mailboxes.lock();
+        match event {
+            LinkEvent::Delivery(delivery) => {
+                if let Route::Back { node, .. } = delivery.from
+                    && addressees.sides.note_piece(node, delivery.data.len())
+                {
+                    link.send(LinkCommand::ListMirrors);
+                }
+                addressees.deliver(delivery);
+            }
+            LinkEvent::Up => {
+                addressees.was_up = true;
+                addressees.tell_all(Arrival::Up);
+                addressees.pass_on(event);
+            }
+            LinkEvent::Absent(address) => {
+                addressees.tell_all(Arrival::Absent(Route::bulk(address)));
+                addressees.pass_on(event);
+            }
+            LinkEvent::Node(node) => addressees.sides.own_node = Some(node),
+            LinkEvent::Mirrors(mirrors) => addressees.sides.handle_mirrors(&mirrors, serve),
+            _ => {}
         }
     }
 }
 
-async fn route(link: Link, lookup: Lookup, mailboxes: Mailboxes) {
-    let (server, mut pulls) = (Server::start(link.sender()), Pulls::default());
+/// While it is down, the main link takes its pulls again.
+async fn route_side(link: Link, mirror: Address, mailboxes: Mailboxes) {
     loop {
-        let delivery = match link.recv().await {
-            LinkEvent::Delivery(delivery) => delivery,
-            LinkEvent::Up => {
-                let mut addressees = mailboxes.lock();
-                addressees.was_up = true;
-                addressees.tell(None, Arrival::Up);
-                addressees.pass_on(LinkEvent::Up);
-                continue;
-            }
-            LinkEvent::Absent(address) => {
-                let addressees = mailboxes.lock();
-                addressees.tell(None, Arrival::Absent(Route::bulk(address)));
-                addressees.pass_on(LinkEvent::Absent(address));
-                continue;
-            }
-            _ => continue,
-        };
-        let message = match Envelope::decode(&delivery.head) {
-            Ok(Envelope::Bulk(bytes)) => codec::decode(&bytes),
-            Ok(_) => {
-                mailboxes.lock().pass_on(LinkEvent::Delivery(delivery));
-                continue;
-            }
-            Err(error) => Err(error),
-        };
-        let (from, data) = (delivery.from, delivery.data);
-        match message {
-            Ok(Message::Pull(pull)) => {
-                let Some(read) = pulls.admit(from, pull) else { continue };
-                let (worker, blob) = (read.pull.worker, read.pull.blob);
-                let blob = read.reader(worker).and_then(|it| lookup(worker, blob, it));
-                server.send(read.answer(blob));
-            }
-            Ok(Message::Piece(ticket, index)) => {
-                mailboxes.lock().answer(ticket, Arrival::Piece(ticket, index, data));
-            }
-            Ok(Message::Has(ticket, spans)) => {
-                mailboxes.lock().answer(ticket, Arrival::Has(ticket, spans));
-            }
-            Ok(Message::Taken(blob)) => mailboxes.lock().tell(Some(blob), Arrival::Taken),
-            Ok(Message::Offer(_) | Message::Push(..)) => {}
-            Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
+        let event = tokio::time::timeout(IDLE / 4, link.recv()).await;
+        let mut addressees = mailboxes.lock();
+        match event {
+            Ok(LinkEvent::Delivery(delivery)) => addressees.deliver(delivery),
+            Ok(LinkEvent::Up) => addressees.sides.set_up(mirror, true),
+            Ok(LinkEvent::Down(_)) => addressees.sides.set_up(mirror, false),
+            _ => {}
         }
+        addressees.sides.close_idle(now());
     }
 }

@@ -6,11 +6,13 @@ use crate::{
     inbox::Inbox,
     now,
     pieces::{Piece, Pieces},
+    sequence::Sequence,
     sleep_until,
+    wire::Pass,
 };
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use sealrun_archive::Error;
-use sealrun_protocol::{Address, BlobId, Identity};
+use sealrun_protocol::{Address, Identity};
 use sealrun_storage::on_disk;
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -24,7 +26,7 @@ pub type Sink = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
 /// Gives the mirrors that a worker has now, as far as they can be found.
 pub type Locate = Arc<dyn Fn(Address) -> BoxFuture<'static, Vec<Address>> + Send + Sync>;
 
-/// One blob's transfer. What it learns about its sources lasts from one `run` to the next.
+/// One payload's transfer. What it learns about its sources lasts from one `run` to the next.
 pub struct Fetch {
     /// Bytes of pieces that have arrived, repeats included.
     pub received: u64,
@@ -32,6 +34,8 @@ pub struct Fetch {
     pub gives_up: bool,
     /// Where to look before pulling.
     pub inbox: Option<Inbox>,
+    /// The next run takes these without pulling them, if it wants them.
+    pub at_hand: Vec<Piece>,
     pub locate: Option<Locate>,
     /// Earlier keys by which the sources may know the reader. All take turns until a piece comes.
     pub former_keys: Vec<Arc<Identity>>,
@@ -42,17 +46,19 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(exchange: &Exchange, worker: Address, blob: BlobId, len: u64) -> Self {
-        let mailbox = exchange.mailbox(blob);
+    pub fn new(exchange: &Exchange, worker: Address, sequence: Arc<Sequence>) -> Self {
+        let mailbox = exchange.mailbox();
+        let pass = Pass::new(&exchange.identity, sequence.root());
         Self {
             received: 0,
             gives_up: false,
             inbox: None,
+            at_hand: Vec::new(),
             locate: None,
             former_keys: Vec::new(),
             worker,
             exchange: exchange.clone(),
-            download: Download::new(&exchange.identity, worker, blob, len, mailbox.transfer),
+            download: Download::with_pass(pass, worker, sequence, mailbox.transfer),
             mailbox,
         }
     }
@@ -75,12 +81,13 @@ impl Fetch {
         sink: Sink,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let at_hand = match &self.inbox {
-            Some(inbox) => {
-                inbox.get(self.download.blob, wanted, || progress(0, self.received)).await
-            }
-            None => Vec::new(),
-        };
+        let (mut at_hand, mut lacking) = (std::mem::take(&mut self.at_hand), wanted.clone());
+        at_hand.retain(|piece| wanted.contains(&piece.0));
+        at_hand.iter().for_each(|&(index, _)| lacking.remove(index..index + 1));
+        if let Some(inbox) = &self.inbox {
+            let on_push = || progress(0, self.received);
+            at_hand.extend(inbox.get(self.download.blob, &lacking, on_push).await);
+        }
         self.rest();
         self.download.want(wanted.clone(), at_hand);
         let mut batches = FuturesUnordered::new();
@@ -143,10 +150,10 @@ impl Fetch {
 
     fn ask(&mut self, now: Duration) {
         if self.download.needs_link() {
-            let link = self.exchange.link();
+            self.exchange.link();
             if self.mailbox.was_up {
                 let commands = self.download.poll_commands(&mut self.exchange.downloads(), now);
-                commands.into_iter().for_each(|command| _ = link.send(command));
+                commands.into_iter().for_each(|command| self.exchange.pull(command));
             }
         }
     }

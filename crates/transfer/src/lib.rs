@@ -17,6 +17,8 @@ pub mod download;
 pub mod exchange;
 #[cfg(feature = "keys")]
 pub mod fetch;
+#[cfg(feature = "keys")]
+mod hashing;
 pub mod inbox;
 pub mod memory;
 #[cfg(feature = "keys")]
@@ -24,11 +26,17 @@ pub mod pack;
 pub mod piece_file;
 pub mod pieces;
 pub mod puller;
+#[cfg(feature = "keys")]
+pub mod reading;
 pub mod replicator;
 pub mod scrub;
 #[cfg(feature = "keys")]
 pub mod seal;
+#[cfg(feature = "keys")]
+pub mod segment;
+pub mod sequence;
 pub mod server;
+mod side_links;
 pub mod stored;
 pub mod voucher;
 pub mod window;

@@ -1,25 +1,14 @@
 //! Turns an archive into a payload: inline if it is small, and otherwise sealed pieces.
 
-use crate::{
-    piece_file::{Access, PieceFile},
-    pieces::Piece,
-    seal::PieceKey,
-};
-use sealrun_archive::{At, Error, hash_chunk};
+use crate::{pieces::Piece, seal::PieceKey};
+use sealrun_archive::{Error, hash_chunk};
 use sealrun_protocol::{
-    Hash, Rng, Secret,
-    blob::{Shape, id_of},
-    job::{Blob, Payload},
+    Hash,
+    blob::Shape,
+    job::Payload,
     limits::{MAX_INLINE_BYTES, PIECE_BYTES},
 };
-use std::{
-    path::Path,
-    sync::atomic::{AtomicU32, Ordering},
-    thread,
-};
-
-/// One thread seals while another waits for the disk.
-const THREADS: u32 = 2;
+use std::{sync::Mutex, thread};
 
 /// Fills a buffer from an offset in an archive.
 pub trait ReadAt: Fn(&mut [u8], u64) -> Result<(), Error> + Sync {}
@@ -33,21 +22,6 @@ pub fn inline(len: u64, read: &impl ReadAt) -> Result<Option<Payload>, Error> {
     let mut bytes = vec![0; len as usize];
     read(&mut bytes, 0)?;
     Ok(Some(Payload::Inline(bytes)))
-}
-
-/// Hands `store` each chunk's pieces, roughly in order. `key` must be fresh, even for a retry.
-pub fn seal(
-    len: u64,
-    read: &impl ReadAt,
-    key: Secret,
-    store: impl Fn(&[Piece]) -> Result<(), Error> + Sync,
-) -> Result<Blob, Error> {
-    let (shape, cipher) = (Shape { len }, PieceKey::new(&key));
-    let chunks = each_chunk(shape, THREADS, |chunk| {
-        let (hash, pieces) = seal_chunk(shape, read, &cipher, chunk)?;
-        store(&pieces).map(|()| hash)
-    })?;
-    Ok(Blob { id: id_of(&key), key, len, chunks })
 }
 
 /// The hash of what was read, and its sealed pieces.
@@ -73,36 +47,29 @@ pub fn each_chunk(
     threads: u32,
     hash: impl Fn(u32) -> Result<Hash, Error> + Sync,
 ) -> Result<Vec<Hash>, Error> {
-    let next = AtomicU32::new(0);
-    let work = || -> Result<Vec<(u32, Hash)>, Error> {
-        std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
-            .take_while(|&chunk| chunk < shape.chunks())
-            .map(|chunk| Ok((chunk, hash(chunk)?)))
-            .collect::<Result<_, _>>()
-            .inspect_err(|_| next.store(shape.chunks(), Ordering::Relaxed))
-    };
-    let mut hashes = thread::scope(|scope| {
-        // If no thread can start, this one does it all.
-        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
-        let others: Vec<_> = (1..threads.min(shape.chunks())).filter_map(start).collect();
-        let mut hashes = work()?;
-        for other in others {
-            hashes.extend(other.join().expect("sealing does not panic")?);
-        }
-        Ok::<_, Error>(hashes)
-    })?;
-    hashes.sort_unstable();
-    Ok(hashes.into_iter().map(|(_, hash)| hash).collect())
+    each(shape.chunks() as usize, threads, |chunk| hash(chunk as u32))
 }
 
-pub fn seal_into(len: u64, read: &impl ReadAt, spool: &Path) -> Result<Blob, Error> {
-    let key = Secret(Rng::system().bytes());
-    let open = || PieceFile::create(spool, id_of(&key));
-    open().and_then(|it| it.file.resize(0)).at(spool)?;
-    let blob = seal(len, read, key, |pieces| {
-        open().and_then(|it| it.write(pieces, Access::Direct)).at(spool)
+/// Shares so many tasks among threads, and returns their values in order. An error stops the rest.
+pub fn each<T: Clone + Default + Send>(
+    count: usize,
+    threads: u32,
+    task: impl Fn(usize) -> Result<T, Error> + Sync,
+) -> Result<Vec<T>, Error> {
+    let mut values = vec![T::default(); count];
+    let rest = Mutex::new(values.iter_mut().enumerate());
+    let rest = || rest.lock().expect("no panic under this lock");
+    let work = || {
+        let mut own = std::iter::from_fn(|| rest().next());
+        own.try_for_each(|(at, value)| task(at).map(|it| *value = it))
+            .inspect_err(|_| _ = rest().nth(count))
+    };
+    thread::scope(|scope| {
+        // If no thread can start, this one does it all.
+        let start = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let others: Vec<_> = (1..count.min(threads as usize)).filter_map(start).collect();
+        work()?;
+        others.into_iter().try_for_each(|other| other.join().expect("no task panics"))
     })?;
-    open().and_then(|it| it.file.sync()).at(spool)?;
-    sealrun_storage::sync_name(spool).at(spool)?;
-    Ok(blob)
+    Ok(values)
 }

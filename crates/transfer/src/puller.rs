@@ -9,8 +9,8 @@ use super::{
     wire::MAX_PULL_PIECES,
 };
 use crate::pieces::{Pieces, pieces, subtract};
-use sealrun_protocol::{blob::MAX_PIECES, route::Route, timers::LACK_PATIENCE};
-use std::time::Duration;
+use sealrun_protocol::{route::Route, timers::LACK_PATIENCE};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 /// Beyond this, a new source takes the place of the one that has been quiet for longest.
 const MAX_SOURCES: usize = 16;
@@ -20,6 +20,9 @@ const SHUN: Duration = Duration::from_millis(500);
 const GROWTH_PAUSE: Duration = Duration::from_millis(40);
 /// A source that gets this many pieces wrong between two reviews is not asked for any.
 const MAX_SPOILED: usize = 32;
+/// Each choice goes through all the missing ranges, so any beyond these wait. They fill any window.
+const MAX_RANGES: usize = 512;
+const ALL: Range<u32> = 0..u32::MAX;
 
 #[derive(Default)]
 pub struct Puller {
@@ -30,6 +33,8 @@ pub struct Puller {
     missing: Pieces,
     /// Missing, and in no window.
     unasked: Pieces,
+    /// Wanted once fewer ranges are missing.
+    later: VecDeque<Range<u32>>,
     turn: usize,
     /// Since when all the sources have said that they lack one of the missing pieces.
     lacked_since: Option<Duration>,
@@ -96,7 +101,7 @@ impl Puller {
     /// Takes a source that has said nothing yet to have everything, which saves a trip.
     pub fn presume(&mut self, route: Route) {
         for source in self.sources.iter_mut().filter(|s| s.route == route && !s.is_tried) {
-            (source.has, source.is_tried) = (pieces(0..MAX_PIECES), true);
+            (source.has, source.is_tried) = (pieces(ALL), true);
             source.window.presume_live();
         }
     }
@@ -109,8 +114,8 @@ impl Puller {
     }
 
     pub fn want(&mut self, pieces: &Pieces) {
-        self.missing.extend(pieces.iter().cloned());
-        self.unasked.extend(pieces.iter().cloned());
+        self.later.extend(pieces.iter().cloned());
+        self.take_up_later();
     }
 
     pub fn is_done(&self) -> bool {
@@ -148,43 +153,62 @@ impl Puller {
             source.spoiled.clear();
         }
         self.tell_others(at, stamp, now);
+        self.take(piece)
+    }
+
+    /// The same for a piece from no source.
+    pub fn take(&mut self, piece: u32) -> bool {
+        let fresh = self.missing.contains(&piece);
         if fresh {
             self.missing.remove(piece..piece + 1);
             self.unasked.remove(piece..piece + 1);
+            self.take_up_later();
         }
         fresh
     }
 
     pub fn handle_bad(&mut self, source: u32, piece: u32, now: Duration) {
-        self.want(&Pieces::from_iter(Some(piece..piece + 1)));
+        self.missing.insert(piece..piece + 1);
+        self.ask_again(piece);
         if let Some(source) = self.sources.get_mut(source as usize) {
             if source.spoiled.is_empty() {
                 source.review_at = now + SHUN;
             }
             source.spoiled.insert(piece..piece + 1);
             if source.spoiled.iter().map(|range| range.len()).sum::<usize>() >= MAX_SPOILED {
-                source.spoiled.insert(0..MAX_PIECES);
+                source.spoiled.insert(ALL);
                 source.review_at = now + SHUN * 4;
             }
         }
     }
 
-    pub fn handle_has(&mut self, source: u32, stamp: u64, has: Pieces, now: Duration) {
+    /// Of the pieces of one `blob`, the source has those that are `held`. It is taken to have each
+    /// other blob until it says otherwise.
+    pub fn handle_has(
+        &mut self,
+        source: u32,
+        stamp: u64,
+        (blob, held): (Range<u32>, Pieces),
+        now: Duration,
+    ) {
         self.tell_others(source as usize, stamp, now);
         let Some(source) = self.sources.get_mut(source as usize) else { return };
         source.window.handle_answer(stamp, |_| false, now);
-        let lacked = source.window.withdraw(stamp, |piece| !has.contains(&piece));
-        (source.has, source.heard_at, source.absent) = (has, now, false);
+        if source.said_at.is_none() {
+            source.has = pieces(ALL);
+        }
+        source.has.remove(blob);
+        source.has.extend(held);
+        let lacked = source.window.withdraw(stamp, |piece| !source.has.contains(&piece));
+        (source.heard_at, source.absent) = (now, false);
         source.said_at = Some(now);
         if now >= source.review_at {
             source.spoiled.clear();
             source.review_at = now + if self.growing { GROWTH_PAUSE } else { SHUN };
         }
         lacked.into_iter().for_each(|piece| self.ask_again(piece));
-        let mut nowhere = self.missing.clone();
-        self.sources.iter().for_each(|source| subtract(&mut nowhere, &source.has));
         let all_said = self.sources.iter().all(|s| s.said_at.is_some() && !s.absent);
-        let is_lacked = all_said && !nowhere.is_empty();
+        let is_lacked = all_said && !self.nowhere().is_empty();
         self.lacked_since = is_lacked.then(|| self.lacked_since.unwrap_or(now));
     }
 
@@ -192,6 +216,14 @@ impl Puller {
         for source in self.sources.iter_mut().filter(|source| source.route == route) {
             source.absent = true;
             source.window.handle_absent(now);
+        }
+    }
+
+    /// Asks the sources again what they have.
+    pub fn review(&mut self, now: Duration) {
+        for source in self.sources.iter_mut().filter(|source| source.spoiled.is_empty()) {
+            source.review_at = now;
+            source.window.probe_soon(now);
         }
     }
 
@@ -210,10 +242,14 @@ impl Puller {
         let spare = budget.saturating_sub(self.in_flight());
         // As in a window, wait until there is room for a few.
         let spare = if spare >= (budget / 4).min(8) { spare.min(MAX_PULL_PIECES) } else { 0 };
+        // Equal turns would give a busy node as much as an idle one whenever the windows are not full.
+        let count = self.sources.len();
+        let mut order = Vec::from_iter((1..=count).map(|step| (self.turn + step) % count));
+        order.sort_by_key(|&at| self.sources[at].window.usual_trip());
         // Pieces go first, since what is left decides whether to probe.
         for may_probe in [false, true] {
-            for _ in 0..self.sources.len() {
-                self.turn = (self.turn + 1) % self.sources.len();
+            for &at in &order {
+                self.turn = at;
                 let pieces = self.choose(&self.sources[self.turn], spare, now);
                 let wants_answer = may_probe && self.wants_answer(&self.sources[self.turn], now);
                 let source = &mut self.sources[self.turn];
@@ -229,6 +265,14 @@ impl Puller {
             }
         }
         None
+    }
+
+    /// The piece whose blob a probe of this source should ask about.
+    pub fn in_doubt(&self, source: u32) -> u32 {
+        let mut lacked = self.unasked.clone();
+        subtract(&mut lacked, &self.sources[source as usize].has);
+        let first = |pieces: &Pieces| Some(pieces.first()?.start);
+        [&self.nowhere(), &lacked, &self.missing].into_iter().find_map(first).unwrap_or_default()
     }
 
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
@@ -266,6 +310,19 @@ impl Puller {
         let is_witness = || self.sources.iter().any(|other| other.window.needs_witness());
         !self.is_done()
             && ((source.window.size() == 0 && is_needed()) || may_have_more() || is_witness())
+    }
+
+    fn nowhere(&self) -> Pieces {
+        let mut nowhere = self.missing.clone();
+        self.sources.iter().for_each(|source| subtract(&mut nowhere, &source.has));
+        nowhere
+    }
+
+    fn take_up_later(&mut self) {
+        while let Some(range) = self.later.pop_front_if(|_| self.missing.len() < MAX_RANGES) {
+            self.missing.insert(range.clone());
+            self.unasked.insert(range);
+        }
     }
 
     fn tell_others(&mut self, answered: usize, stamp: u64, now: Duration) {
@@ -342,7 +399,7 @@ mod tests {
             let peer = peers[source as usize];
             let Some(piece) = piece else {
                 let has = pieces(0..if peer == Peer::Empty { 0 } else { COUNT });
-                puller.handle_has(source, stamp, has, now);
+                puller.handle_has(source, stamp, (ALL, has), now);
                 continue;
             };
             received[source as usize] += 1;
@@ -376,9 +433,9 @@ mod tests {
             all.map(|request| (request.source, request.pieces)).collect::<BTreeMap<_, _>>()
         };
         assert_eq!(requests(&mut puller), [(2, pieces(0..16))].into());
-        puller.handle_has(2, stamp(now), Pieces::new(), now);
+        puller.handle_has(2, stamp(now), (ALL, Pieces::new()), now);
         assert_eq!(requests(&mut puller), [0, 1, 3].map(|source| (source, Pieces::new())).into());
-        puller.handle_has(1, stamp(now), pieces(0..16), now);
+        puller.handle_has(1, stamp(now), (ALL, pieces(0..16)), now);
         assert_eq!(requests(&mut puller), [(1, pieces(0..16))].into());
     }
 
@@ -408,7 +465,7 @@ mod tests {
         (0..60).find(|&second| {
             let now = Duration::from_secs(second);
             for (source, has) in (0..2).filter_map(|at| Some((at, has(at, second)?))) {
-                puller.handle_has(source, stamp(now), pieces(has), now);
+                puller.handle_has(source, stamp(now), (ALL, pieces(has)), now);
             }
             puller.is_hopeless()
         })

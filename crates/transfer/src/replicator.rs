@@ -5,12 +5,16 @@
 
 mod deadlock;
 mod dispatch;
+mod families;
 mod fetches;
 mod holders;
 mod mirror;
 mod pushes;
 mod recount;
+mod rereads;
 mod sessions;
+mod supplied;
+mod turns;
 
 pub use dispatch::{Outgoing, Prepared, dispatch};
 pub use holders::holder_rank;
@@ -40,6 +44,7 @@ pub struct Replicator {
     mirrors: Vec<Mirror>,
     blobs: BTreeMap<BlobId, Tracked>,
     pub pushes: Pushes,
+    pub families: families::Families,
     /// How many blobs have been tracked.
     arrivals: u64,
     map: holders::Map,
@@ -51,6 +56,7 @@ pub struct Replicator {
     withdrawn: BTreeMap<BlobId, BlobId>,
     /// The mirrors that the lab runs. No mirror fetches from another until that is known.
     labs_own: Option<Vec<Address>>,
+    queued: Option<turns::Queued>,
 }
 
 /// Steps must leave in the order that they were polled.
@@ -70,6 +76,7 @@ pub enum Step {
 /// A blob's place in the order of sending.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    is_early: bool,
     count: u32,
     arrival: u64,
     blob: BlobId,
@@ -84,6 +91,8 @@ pub struct CopyStatus {
     pub refused: bool,
     /// The mirrors that have answered, and this disk, have each piece between them.
     pub recoverable: bool,
+    /// A quorum has answered.
+    pub members_answered: bool,
     /// A quorum has answered, and so has every former mirror.
     pub quorum_answered: bool,
     pub all_answered: bool,
@@ -96,6 +105,8 @@ struct Tracked {
     local: Pieces,
     /// A job waits for it.
     is_awaited: bool,
+    /// Even a few pieces are fetched between mirrors.
+    prefers_fetches: bool,
     /// The mirrors that are being filled, and those that were replaced for their pace.
     chosen: Vec<Address>,
     too_slow: Vec<Address>,
@@ -165,20 +176,24 @@ impl Replicator {
 
     /// Starts to replicate a blob. If it is `new`, no mirror needs asking what it has.
     pub fn track(&mut self, blob: BlobId, count: u32, new: bool, now: Duration) {
-        let item = Item {
-            blob,
-            count,
-            retention: Retention::Keep,
-            readers: None,
-            overdraft: None,
-            wants_spare: None,
-        };
+        let item = Item::new(blob, count, Retention::Keep);
         self.arrivals += 1;
         let known = self.blobs.get(&blob).map(|tracked| tracked.rank);
-        let rank = known.unwrap_or(Rank { count, arrival: self.arrivals, blob });
-        let (readers, local, chosen, too_slow, reports_from) = Default::default();
-        let tracked =
-            Tracked { item, readers, rank, local, is_awaited: new, chosen, too_slow, reports_from };
+        let rank = known.unwrap_or(Rank { is_early: false, count, arrival: self.arrivals, blob });
+        let (readers, local, chosen, too_slow) = Default::default();
+        // An input's ID recurs, and an earlier report may name a copy that has been dropped.
+        let reports_from = stamp(now);
+        let tracked = Tracked {
+            item,
+            readers,
+            rank,
+            local,
+            is_awaited: new,
+            prefers_fetches: false,
+            chosen,
+            too_slow,
+            reports_from,
+        };
         self.blobs.insert(blob, tracked);
         self.to_place.insert(blob);
         if new {
@@ -193,6 +208,32 @@ impl Replicator {
             tracked.is_awaited = is_awaited;
             self.to_place.insert(blob);
         }
+    }
+
+    /// An early blob is sent only when no other can be.
+    pub fn set_early(&mut self, blob: BlobId, is_early: bool) {
+        if let Some(Tracked { rank, .. }) =
+            self.blobs.get_mut(&blob).filter(|it| it.rank.is_early != is_early)
+        {
+            self.mirrors.iter_mut().for_each(|mirror| _ = mirror.unsent.remove(rank));
+            rank.is_early = is_early;
+            self.to_place.insert(blob);
+        }
+    }
+
+    /// For one of many small blobs, which together are too much to send again.
+    pub fn prefer_fetches(&mut self, blob: BlobId) {
+        if let Some(tracked) = self.blobs.get_mut(&blob).filter(|it| !it.prefers_fetches) {
+            tracked.prefers_fetches = true;
+            self.to_place.insert(blob);
+        }
+    }
+
+    /// Whether a holder lacks pieces that it cannot fetch from another mirror.
+    pub fn needs_sending(&self, blob: BlobId) -> bool {
+        let is_unsent =
+            |it: &Tracked| self.members().any(|mirror| mirror.unsent.contains_key(&it.rank));
+        self.blobs.get(&blob).is_some_and(is_unsent)
     }
 
     /// The members beyond a quorum fetch it too, if they can. They are never sent it.
@@ -211,7 +252,16 @@ impl Replicator {
     pub fn audit(&mut self, now: Duration) {
         for mirror in self.mirrors.iter_mut().filter(|it| !it.retired && !self.blobs.is_empty()) {
             mirror.wants_digest = true;
+            // The digest leaves out inputs, since those that are only cached are not tracked.
+            let inputs = self.blobs.iter().filter(|(_, tracked)| tracked.readers.is_none());
+            mirror.ask(inputs.map(|(&blob, _)| blob), now);
             mirror.window.probe_soon(now);
+        }
+        self.retry_fetches();
+    }
+
+    pub fn retry_fetches(&mut self) {
+        for mirror in &mut self.mirrors {
             self.to_place.extend(mirror.fetches.forget_failures());
         }
     }
@@ -252,6 +302,7 @@ impl Replicator {
     /// Leaves what the mirrors have of a blob as it is.
     pub fn untrack(&mut self, blob: BlobId) {
         self.pushes.remove(blob);
+        self.families.leave(blob);
         self.short.remove(&blob);
         self.withdrawn.remove(&blob);
         self.to_place.remove(&blob);
@@ -260,6 +311,7 @@ impl Replicator {
             mirror.copies.remove(&blob);
             mirror.refused.remove(&blob);
             mirror.fetches.end(blob);
+            mirror.rereads.set(blob, false);
             if let Some(tracked) = &tracked {
                 mirror.unsent.remove(&tracked.rank);
                 // It would now be an order to drop it.
@@ -268,9 +320,11 @@ impl Replicator {
         }
     }
 
-    /// Asks every mirror afresh what it has.
+    /// Asks every mirror afresh what it has of a blob, if that is tracked.
     pub fn survey(&mut self, blob: BlobId, now: Duration) {
-        self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
+        if self.blobs.contains_key(&blob) {
+            self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
+        }
     }
 
     /// What is under way to this mirror, or to all, is lost. If the mirror `restarted`, it may
@@ -308,6 +362,9 @@ impl Replicator {
         (mirror.probed, mirror.absent, mirror.moment) = (None, false, Some(report.moment));
         // The relay's list may be seconds old.
         self.map.mirrors.entry(from).and_modify(|(_, is_up)| *is_up = true);
+        if report.turn.is_some() && mirror.need.take().is_some() {
+            mirror.turn = report.turn;
+        }
         let mut answered = false;
         for holding in &report.holdings {
             let (blob, held) = (holding.blob, holding.pieces.pieces());
@@ -321,6 +378,7 @@ impl Replicator {
                 continue;
             }
             answered |= holding.readers == item.readers && mirror.questions.remove(&blob);
+            mirror.rereads.set(blob, item.reread.is_some() && holding.reread != item.reread);
             let copy = mirror.copies.entry(blob).or_default();
             let has_failed = report.unfetched.iter().flatten().any(|it| *it == blob);
             if has_failed || *copy == held {
@@ -348,7 +406,8 @@ impl Replicator {
             }
         }
         if report.digest.is_some() && std::mem::take(&mut mirror.wants_digest) {
-            let all = self.blobs.iter().map(|(&blob, tracked)| (blob, tracked.item.count));
+            let all = self.blobs.iter().filter(|(_, tracked)| tracked.readers.is_some());
+            let all = all.map(|(&blob, tracked)| (blob, tracked.item.count));
             let expected = wire::digest(all.filter(|&(blob, count)| mirror.has_all(blob, count)));
             if report.digest != Some(expected) {
                 mirror.ask(self.blobs.keys().copied(), now);
@@ -364,7 +423,9 @@ impl Replicator {
                 || report.failed.contains(&blob)
         };
         mirror.window.handle_answer(report.stamp, settled, now);
-        if (answered || mirror.has_unsent_questions) && !mirror.questions.is_empty() {
+        mirror.rereads.handle_report(now);
+        let has_questions = !mirror.questions.is_empty() || mirror.need.is_some();
+        if (answered || mirror.has_unsent_questions) && has_questions {
             mirror.window.probe_soon(now);
         }
         let strays = mirror.handle_listed(report, &self.blobs, now);
@@ -396,6 +457,7 @@ impl Replicator {
             kept: members(&is_whole) >= quorum,
             refused: all > 0 && members(&|m| !m.refused.contains(&blob)) < quorum,
             recoverable: covers(&anywhere, 0..item.count),
+            members_answered: answered >= quorum,
             quorum_answered: former_answered && answered >= quorum,
             all_answered: former_answered && answered > 0 && answered == all,
         }
@@ -410,6 +472,7 @@ impl Replicator {
             }
         }
         self.place_blobs(now);
+        self.repeat_needs(now);
         let wanted = |blob| self.blobs.get(&blob).filter(|_| !self.withdrawn.contains_key(&blob));
         let mut orders = Vec::new();
         for mirror in &mut self.mirrors {
@@ -418,6 +481,9 @@ impl Replicator {
                 mirror.ask(mirror.refused.clone(), now);
             }
             if let Some(blobs) = mirror.fetches.poll_due(now) {
+                mirror.ask(blobs, now);
+            }
+            if let Some(blobs) = mirror.rereads.poll_due(now) {
                 mirror.ask(blobs, now);
             }
             if orders.len() < ORDERS_IN_A_DATAGRAM
@@ -451,9 +517,10 @@ impl Replicator {
         let retry = |mirror: &Mirror| (!mirror.refused.is_empty()).then_some(mirror.retry_at);
         let timeouts = |m: &Mirror| {
             let window = m.window.poll_timeout(m.wants_answer());
-            [window, retry(m), m.judge_at(), m.fetches.poll_timeout()]
+            [window, retry(m), m.judge_at(), m.fetches.poll_timeout(), m.rereads.poll_timeout()]
         };
-        self.mirrors.iter().flat_map(timeouts).flatten().min()
+        let repeat_at = self.queued.as_ref().map(|it| it.repeat_at);
+        self.mirrors.iter().flat_map(timeouts).flatten().chain(repeat_at).min()
     }
 
     /// The next run for a mirror with room, unless another holder lags too far to share it.

@@ -1,8 +1,10 @@
 //! How pieces are sealed and checked.
 
-use crate::pieces::{Piece, runs_of};
+use crate::{
+    hashing::Hashing,
+    pieces::{Piece, runs_of},
+};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
 use sealrun_archive::Error;
 use sealrun_protocol::{
@@ -14,9 +16,6 @@ use sealrun_protocol::{
 use sealrun_storage::direct::Scratch;
 use std::{collections::BTreeMap, sync::Mutex};
 
-// A piece must be a whole subtree of its chunk's BLAKE3 tree.
-const _: () = assert!(PIECE_BYTES.is_power_of_two() && PIECE_BYTES >= blake3::CHUNK_LEN);
-
 /// Seals each piece under its index. A key seals one archive, once, so no nonce comes twice.
 pub struct PieceKey {
     key: LessSafeKey,
@@ -25,12 +24,12 @@ pub struct PieceKey {
 
 /// Opens pieces in any order, and checks each chunk's hash once its last piece has been seen.
 ///
-/// It keeps 32 bytes of a piece rather than the piece, so a lost one holds up no memory.
+/// A segment has no hashes, and its pieces open to chunks that are still encrypted.
 pub struct Opener {
     pub shape: Shape,
     key: PieceKey,
     hashes: Vec<Hash>,
-    open_chunks: Mutex<BTreeMap<u32, Vec<Option<ChainingValue>>>>,
+    open_chunks: Mutex<BTreeMap<u32, Hashing>>,
 }
 
 impl PieceKey {
@@ -59,8 +58,14 @@ impl PieceKey {
 
 impl Opener {
     pub fn new(blob: &Blob) -> Result<Self, Error> {
-        let (shape, key) = (Shape::of(blob)?, PieceKey::new(&blob.key));
-        Ok(Self { shape, key, hashes: blob.chunks.clone(), open_chunks: Mutex::default() })
+        Shape::of_any(blob)?;
+        Ok(Self { hashes: blob.chunks.clone(), ..Self::unhashed(blob) })
+    }
+
+    /// For a caller who checks the hashes, and has checked the blob's shape.
+    pub fn unhashed(blob: &Blob) -> Self {
+        let (shape, key) = (Shape { len: blob.len }, PieceKey::new(&blob.key));
+        Self { shape, key, hashes: Vec::new(), open_chunks: Mutex::default() }
     }
 
     /// Passes each stretch of genuine pieces to `take`, with its plaintext and offset. Returns
@@ -70,7 +75,7 @@ impl Opener {
     pub fn open(
         &self,
         pieces: &[Piece],
-        mut take: impl FnMut(&[Piece], &[u8], u64) -> Result<(), Error>,
+        mut take: impl FnMut(&[Piece], &mut [u8], u64) -> Result<(), Error>,
     ) -> Result<Vec<u32>, Error> {
         let mut bad = Vec::new();
         for mut run in runs_of(pieces) {
@@ -81,13 +86,15 @@ impl Opener {
                     if !self.key.open(*index, sealed, plain) {
                         break;
                     }
-                    self.hash(*index, plain)?;
+                    if !self.hashes.is_empty() {
+                        self.hash(*index, plain)?;
+                    }
                     good += 1;
                 }
                 if good > 0 {
                     let opened = first..first + good as u32;
                     let len = self.shape.bytes_in(opened.clone());
-                    take(&run[..good], &plain[..len], self.shape.span(opened).start)?;
+                    take(&run[..good], &mut plain[..len], self.shape.span(opened).start)?;
                 }
                 bad.extend(run.get(good).map(|piece| piece.0));
                 run = run.get(good + 1..).unwrap_or_default();
@@ -98,35 +105,13 @@ impl Opener {
 
     fn hash(&self, index: u32, plain: &[u8]) -> Result<(), Error> {
         let (chunk, position) = (index / PIECES_PER_CHUNK, (index % PIECES_PER_CHUNK) as usize);
-        let count = self.shape.pieces_of(chunk).len();
-        let hash = if count == 1 {
-            blake3::hash(plain)
-        } else {
-            let mut hasher = blake3::Hasher::new();
-            hasher.set_input_offset((position * PIECE_BYTES) as u64).update(plain);
-            let mut open_chunks = self.open_chunks.lock().expect("no panic under this lock");
-            let seen = open_chunks.entry(chunk).or_insert_with(|| vec![None; count]);
-            seen[position] = Some(hasher.finalize_non_root());
-            let Some(all) = seen.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(()) };
-            open_chunks.remove(&chunk);
-            let (left, right) = halves(&all);
-            hazmat::merge_subtrees_root(&left, &right, Mode::Hash)
-        };
-        (hash == self.hashes[chunk as usize].0).then_some(()).ok_or(Error::Mismatch(chunk))
+        let len = self.shape.bytes_in(self.shape.pieces_of(chunk));
+        let mut open_chunks = self.open_chunks.lock().expect("no panic under this lock");
+        let hashing = open_chunks.entry(chunk).or_insert_with(|| Hashing::new(len));
+        let Some(hash) = hashing.update(position * PIECE_BYTES, plain) else { return Ok(()) };
+        open_chunks.remove(&chunk);
+        (hash == self.hashes[chunk as usize]).then_some(()).ok_or(Error::Mismatch(chunk))
     }
-}
-
-/// The two children of the BLAKE3 node over two or more pieces. The left is the largest power of two.
-fn halves(pieces: &[ChainingValue]) -> (ChainingValue, ChainingValue) {
-    let subtree = |pieces: &[ChainingValue]| match pieces {
-        [only] => *only,
-        _ => {
-            let (left, right) = halves(pieces);
-            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
-        }
-    };
-    let (left, right) = pieces.split_at(pieces.len().next_power_of_two() / 2);
-    (subtree(left), subtree(right))
 }
 
 fn nonce(index: u32) -> Nonce {

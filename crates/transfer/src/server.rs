@@ -2,9 +2,7 @@
 
 use crate::{Task, answer::Answer};
 use sealrun_link::LinkSender;
-use sealrun_protocol::{Address, BlobId};
 use sealrun_storage::on_disk;
-use std::sync::Arc;
 use tokio::sync::mpsc;
 
 pub use crate::answer::ReadPieces;
@@ -13,10 +11,6 @@ pub use crate::answer::ReadPieces;
 const LANES: u64 = 8;
 /// Pulls beyond this in a lane are dropped, and asked again.
 const QUEUED_PULLS: usize = 1024;
-
-/// Finds a worker's blob, if the last address may read it.
-pub type Lookup =
-    Arc<dyn Fn(Address, BlobId, Address) -> Option<Arc<dyn ReadPieces>> + Send + Sync>;
 
 pub struct Server {
     lanes: Vec<(mpsc::Sender<Answer>, Task)>,

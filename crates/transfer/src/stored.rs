@@ -96,9 +96,10 @@ pub fn has_last_piece(folder: &dyn Folder, id: BlobId, file: &Listed) -> bool {
     folder.open(&file.name).and_then(read).is_ok_and(|pieces| !pieces.is_empty())
 }
 
-/// Whether a client supplied the blob.
-pub fn is_upload(folder: &dyn Folder, id: BlobId) -> bool {
-    folder.open(&format!("{id}.upload")).is_ok()
+/// The blobs that clients supply. The folder may have none of their pieces yet.
+pub fn uploads_in(folder: &dyn Folder) -> io::Result<Vec<BlobId>> {
+    let parse = |name: String| name.strip_suffix(".upload")?.parse().ok();
+    Ok(folder.names()?.into_iter().filter_map(parse).collect())
 }
 
 impl Stored {
@@ -157,6 +158,13 @@ impl Stored {
         self.sync(self.begin_write(count, pieces)?)
     }
 
+    /// For a copy that nobody relies on. After a power cut, reading it finds what is missing.
+    pub fn write_unsynced(&self, count: u32, pieces: &[Piece]) -> io::Result<Pieces> {
+        let written = self.begin_write(count, pieces)?;
+        self.lock().iter_mut().for_each(|state| state.is_new = false);
+        self.sync(Unsynced { file: None, ..written })
+    }
+
     /// The first half of [`Self::write`]. Blobs that begin together share the file system's commit.
     pub fn begin_write(&self, count: u32, pieces: &[Piece]) -> io::Result<Unsynced> {
         let mut new = pieces.to_vec();
@@ -191,11 +199,43 @@ impl Stored {
         })
     }
 
+    /// Takes another's whole file as its own too, if it has none and the disk has hard links.
+    pub fn link(&self, other: &Self, count: u32) -> io::Result<()> {
+        let is_whole = |it: &mut State| Ok(it.place == Place::Whole && it.held == pieces(0..count));
+        let (is_whole, name) = (other.with_state(is_whole)?, self.name_at(Place::Whole));
+        self.with_state(|state| {
+            if is_whole
+                && state.place == Place::Nowhere
+                && self.folder.link(&other.folder.path().join(&name), &name).is_ok()
+            {
+                self.folder.sync_names().inspect_err(|_| _ = self.folder.remove(&name))?;
+                *state = State { held: pieces(0..count), ..State::empty(Place::Whole) };
+            }
+            Ok(())
+        })
+    }
+
     /// Remembers, in an empty file, that a client supplies it, so that a restart keeps what has come.
     pub fn mark_upload(&self) {
         let state = self.lock();
         if state.as_ref().is_none_or(|state| state.place != Place::Removed) {
             let _ = self.folder.create(&self.name(".upload"));
+        }
+    }
+
+    /// Deletes the pieces, which may be written again.
+    pub fn evict(&self) {
+        let result = self.with_state(|state| {
+            unless_missing(self.folder.remove(&self.name_at(state.place)))?;
+            *state = State::empty(if state.place == Place::Removed {
+                state.place
+            } else {
+                Place::Nowhere
+            });
+            Ok(())
+        });
+        if let Err(error) = result {
+            tracing::warn!(blob = %self.id, %error, "cannot delete a blob");
         }
     }
 
@@ -250,7 +290,12 @@ impl Stored {
         tracing::warn!(blob = %self.id, error = ?result.err(), "found damage in a stored blob");
     }
 
-    /// Reads everything, a run at each tick, for the damage that it may find.
+    /// Reads everything, and stops holding what is damaged or gone.
+    pub fn verify(&self) {
+        self.held().into_iter().flat_map(runs).for_each(|run| drop(self.read(run)));
+    }
+
+    /// The same, past the system's cache, and a run at each tick.
     pub(crate) async fn scrub(self: Arc<Self>, pace: &mut Interval) {
         let this = self.clone();
         for run in on_disk(move || this.held()).await.into_iter().flat_map(runs) {

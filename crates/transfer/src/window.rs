@@ -277,7 +277,7 @@ impl<K: Copy + PartialEq> Window<K> {
         self.flights.iter_mut().for_each(|flight| flight.lost_at = Some(now));
     }
 
-    fn usual_trip(&self) -> Option<Duration> {
+    pub fn usual_trip(&self) -> Option<Duration> {
         self.rtt.get().map(|rtt| rtt.mean)
     }
 

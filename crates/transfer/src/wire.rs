@@ -39,14 +39,14 @@ pub enum Message {
     /// All that the source has. It answers a pull for nothing, or for something that it lacks.
     #[n(2)]
     Has(#[n(0)] Ticket, #[n(1)] Spans),
-    /// A client has these inputs, and the worker may pull them from it.
+    /// A client has news of this input, so its worker should ask the mirrors about it.
     #[n(3)]
     Offer(#[n(0)] BlobId),
     /// The worker has all of an offered blob.
     #[n(4)]
     Taken(#[n(0)] BlobId),
-    /// The data is this sealed piece of a result that the client waits for. It comes unasked, on
-    /// the control lane.
+    /// The data is this sealed piece, which comes unasked: of a result to the control link of a
+    /// client that waits for it, or of an input to its worker.
     #[n(5)]
     Push(#[n(0)] BlobId, #[n(1)] u32),
 }
@@ -64,6 +64,9 @@ pub struct Pull {
     pub pieces: Spans,
     #[n(4)]
     pub pass: Pass,
+    /// Leads from the blob to what the pass signs, if that is the root of several blobs.
+    #[n(5)]
+    pub path: Option<Vec<BlobId>>,
 }
 
 /// Proves who asks for a blob.
@@ -71,7 +74,7 @@ pub struct Pull {
 pub struct Pass {
     #[n(0)]
     pub key: KeyProof,
-    /// Of the blob's ID, and of any `user`.
+    /// Of the blobs' [root](crate::sequence::Sequence::root), and of any `user`.
     #[n(1)]
     pub signature: Signature,
     /// The blob's own worker has signed it, for another worker that reads with this user's rights.
@@ -124,6 +127,37 @@ pub struct Order {
     /// Has the mirror read all the worker's blobs from its disk, once for each number.
     #[n(10)]
     pub reread: Option<u64>,
+    /// The caller is a user, and the blobs are this worker's. See [`Item::supplier`].
+    #[n(11)]
+    pub supplies: Option<Address>,
+    /// A finished result waits for room. Asks for [`Report::turn`].
+    #[n(12)]
+    pub need: Option<Need>,
+}
+
+/// In bytes on a mirror's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Need {
+    /// What that result has yet to be promised by this mirror.
+    #[n(0)]
+    pub lacks: u64,
+    /// What the worker could give up here, since no outcome names it.
+    #[n(1)]
+    pub holds: u64,
+    /// What no quorum has of it. The least goes first. `None` unless it could fit on a quorum.
+    #[n(2)]
+    pub rank: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Turn {
+    /// If all the other waiting workers gave way.
+    #[n(0)]
+    pub could_fit: bool,
+    /// Whether the result that goes first needs room that this worker holds. `None` if that is its own,
+    /// or could not fit here anyway.
+    #[n(1)]
+    pub give_way: Option<bool>,
 }
 
 /// Has a mirror pull these pieces from other mirrors.
@@ -185,6 +219,12 @@ pub struct Item {
     /// Every member should have it. A mirror remembers that for as long as it has the blob.
     #[n(5)]
     pub wants_spare: Option<bool>,
+    /// This user may store its pieces, and those in their tray count as stored.
+    #[n(6)]
+    pub supplier: Option<Address>,
+    /// Has the mirror read its copy from the disk, once for each number.
+    #[n(7)]
+    pub reread: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -214,12 +254,14 @@ pub struct Report {
     /// It has given up fetching these.
     #[n(5)]
     pub unfetched: Option<Vec<BlobId>>,
-    /// The [`digest`] of the worker's blobs that it has whole.
+    /// The [`digest`] of the worker's blobs that it has whole, and that have readers.
     #[n(6)]
     pub digest: Option<Hash>,
     /// Only a mirror of an earlier release, which cannot be asked to read, leaves it out.
     #[n(7)]
     pub reread: Option<Reread>,
+    #[n(8)]
+    pub turn: Option<Turn>,
 }
 
 /// How the last [`Order::reread`] stands.
@@ -245,6 +287,9 @@ pub struct Holding {
     /// Repeats the item's, once those readers are stored.
     #[n(3)]
     pub readers: Option<Hash>,
+    /// Repeats the item's, once `pieces` leaves out all that this read has found damaged.
+    #[n(4)]
+    pub reread: Option<u64>,
 }
 
 /// Who may download a blob, besides its worker. It is never empty.
@@ -268,6 +313,13 @@ impl Message {
 
     pub fn to(&self, route: Route, data: Bytes) -> LinkCommand {
         LinkCommand::Send(Datagram { to: vec![(route, self.head())], data })
+    }
+}
+
+impl Item {
+    pub fn new(blob: BlobId, count: u32, retention: Retention) -> Self {
+        let (readers, overdraft, wants_spare, supplier, reread) = Default::default();
+        Self { blob, count, retention, readers, overdraft, wants_spare, supplier, reread }
     }
 }
 
@@ -333,7 +385,7 @@ mod tests {
             let ticket = Ticket { transfer: 1, source: 2, stamp: 3 };
             let (worker, blob) = Default::default();
             let pass = Pass::new(&Identity::from_seed(sealrun_protocol::Secret([1; 32])), blob);
-            let pull = Message::Pull(Pull { ticket, worker, blob, pieces: Spans(spans), pass });
+            let pull = Message::Pull(Pull { ticket, worker, blob, pieces: Spans(spans), pass, path: None });
             let mut bytes = codec::encode(&pull);
             prop_assert_eq!(codec::decode(&bytes), Ok(pull));
             for (at, byte) in damage {

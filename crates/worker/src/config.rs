@@ -6,13 +6,14 @@ pub use applied::{Applied, Restored};
 
 use sealrun_link::{LinkConfig, UrlError};
 use sealrun_protocol::{
-    Address, codec,
+    Address, Amount, codec,
     fleet::Membership,
     limits::{MAX_REQUEST_BYTES, RETENTION_MS},
 };
-use sealrun_runner::Tasks;
+use sealrun_runner::{Resources, Tasks};
 use serde::{Deserialize, Deserializer, de::Error};
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -36,6 +37,8 @@ pub struct Config {
     pub mirrors: Vec<Address>,
     /// Jobs that may run at once.
     pub slots: usize,
+    /// What is shared among the jobs whose tasks have `needs`.
+    pub resources: Resources,
     pub max_keys: usize,
     /// How many jobs of sheets' rows without keys are remembered past their retention.
     pub max_rows: u64,
@@ -63,6 +66,9 @@ pub struct Config {
     /// What the folder held beside the files when they were read.
     #[serde(skip)]
     pub applied: Option<Applied>,
+    /// The folder of a pool's host, whose `worker.toml` has any new token.
+    #[serde(skip)]
+    pub token_from: Option<PathBuf>,
 }
 
 /// A shared file has no say in the worker's settings.
@@ -96,6 +102,10 @@ pub enum ConfigError {
 }
 
 impl Config {
+    pub fn is_pool(&self) -> bool {
+        self.fleet.as_ref().is_some_and(|it| it.is_pool.is_some())
+    }
+
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(ConfigError::TooLarge);
@@ -120,6 +130,14 @@ impl Config {
         } else {
             Ok(config)
         }
+    }
+
+    /// The tasks whose jobs can never fit on this machine, each with its [`Amount::excess`].
+    pub fn too_large(&self, machine: Amount) -> BTreeMap<String, String> {
+        let total = self.resources.total(machine);
+        let all = self.tasks.iter();
+        all.filter_map(|(name, it)| Some((name.into(), it.needs?.excess("the worker", total)?)))
+            .collect()
     }
 
     pub fn link(&self) -> LinkConfig {
@@ -194,6 +212,7 @@ impl Default for Config {
             proxy: None,
             mirrors: Vec::new(),
             slots: 4,
+            resources: Resources::default(),
             max_keys: 1_000_000,
             max_rows: 1_000_000,
             retention_ms: RETENTION_MS,
@@ -206,6 +225,7 @@ impl Default for Config {
             keyed_tasks: Vec::new(),
             text: String::new(),
             applied: None,
+            token_from: None,
         }
     }
 }

@@ -4,9 +4,11 @@ pub mod expiry;
 mod lease;
 mod log;
 mod plan;
+mod pool_users;
 
 pub use lease::Lease;
 pub use plan::{Change, Index, Planner};
+pub use pool_users::PoolUser;
 
 use crate::config::own_text;
 use log::Log;

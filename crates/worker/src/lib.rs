@@ -11,14 +11,19 @@ mod fleet;
 pub mod kept;
 mod links;
 pub mod machine;
+mod outflow;
+mod pool;
+mod resources;
 mod setup;
 mod shell;
+pub mod standby;
 mod state;
 
 pub use config::{Applied, Config, ConfigError};
 pub use links::{Failover, Shares};
 pub use machine::Command;
 pub use sealrun_client::unseal_recovery;
+pub use sealrun_runner::machine_size;
 pub use setup::{InitOptions, address, check, identity, init, lock, release};
 pub use shell::{
     Launcher, OnFinished, OnSynced, Restart, RunningTasks, admin, recover, retire, run, serve,

@@ -20,6 +20,7 @@ pub const IDENTITY: &str = "identity";
 /// The first owner. Once the worker has run, its journal knows better.
 pub const OWNER: &str = "owner";
 pub const JOURNAL: &str = "journal";
+pub const POOLS: &str = "pools";
 
 /// As many as Linux follows.
 const MAX_LINKS: u32 = 40;
@@ -99,7 +100,7 @@ pub fn check_alone(dir: &Path) -> Result<Config> {
 
 /// Links that find a new token in `worker.toml` by themselves.
 pub fn link(dir: &Path, config: &Config) -> LinkConfig {
-    let path = dir.join(SETTINGS);
+    let path = config.token_from.as_deref().unwrap_or(dir).join(SETTINGS);
     LinkConfig {
         reload: Reload::new(move || {
             Some(Config::parse(&fs::read_to_string(&path).ok()?).ok()?.link())
@@ -112,12 +113,21 @@ pub fn address(dir: &Path) -> Result<Address> {
     Ok(identity(dir)?.address())
 }
 
-/// Lets a fenced copy run again. It will take over from any other.
+/// Lets a fenced copy run again, with the pools that it hosts. It will take over from any other.
 /// Returns the mirrors that no longer count as dead.
 pub fn release(dir: &Path) -> Result<Vec<Address>> {
     identity(dir)?;
     let _lock = lock(dir)?;
-    Ok(sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?)
+    let revived = sealrun_journal::release(&mut RealDisk::open(&dir.join(JOURNAL), || ())?)?;
+    if dir.join(POOLS).exists() {
+        for pool in fs::read_dir(dir.join(POOLS))? {
+            let pool = pool?.path();
+            if pool.join(JOURNAL).exists() {
+                release(&pool)?;
+            }
+        }
+    }
+    Ok(revived)
 }
 
 pub fn create(dir: &Path) -> Result<DirLock> {

@@ -58,6 +58,8 @@ fn segment() -> Vec<u8> {
         plain_inputs: None,
         key_status: None,
         row: None,
+        priority: None,
+        replaces: None,
         readers: None,
         files: None,
         sources: None,

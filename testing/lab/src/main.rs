@@ -88,6 +88,8 @@ enum Scenario {
     /// Times a large result from the task's exit to the client's file, and its download under loss.
     Object(scenario::object::Options),
     #[command(flatten)]
+    Pool(scenario::pool::Scenario),
+    #[command(flatten)]
     Scale(scenario::scale::Scenario),
 }
 
@@ -127,6 +129,7 @@ impl Scenario {
             Self::Flood(options) => scenario::flood::run(stage, options).await,
             Self::Replay(options) => scenario::replay::run(stage, options).await,
             Self::Object(options) => scenario::object::run(stage, options).await,
+            Self::Pool(scenario) => scenario.run(stage).await,
             Self::Scale(scenario) => scenario.run(stage).await,
             Self::Transfer(options) => scenario::transfer::run(stage, options).await,
         }

@@ -44,6 +44,13 @@ fn the_benchmark_reports_the_fields_of_the_nats_harness() {
 }
 
 #[test]
+fn a_pools_sweep_starts_each_job_once_while_machines_go() {
+    let sweep = "sweep --machines 4 --jobs 300 --shortest-ms 50 --dark-ms 500 --harm";
+    assert_eq!(pass(&format!("{sweep} shutdown"))["interrupted"], 0);
+    assert_eq!(pass(&format!("{sweep} power-cut"))["started_twice"], 0);
+}
+
+#[test]
 fn promises_hold_while_processes_are_killed_and_messages_damaged() {
     let verdict = pass("chaos --jobs 600 --workers 12 --users 24 --seconds 4 --damage");
     assert!(verdict["proxy"]["dropped"].as_u64().unwrap() > 0);

@@ -26,7 +26,7 @@ def main() -> int:
             print(f"seed {args.seed}", file=sys.stderr)
             random.seed(args.seed)
             check = partial(local.run, rate=args.rate, rounds=args.rounds)
-            names = args.scenes or list(scenes.SCENES)
+            names = args.scenes or scenes.USUAL
             play = partial(scenes.run, names=names, large_bytes=args.large_mib << 20)
             checks = [check, play] if args.all else [check if args.scenes is None else play]
             return max(_local(args.dir, each, args.keep) for each in checks)
@@ -105,7 +105,7 @@ def _parser() -> argparse.ArgumentParser:
     sub.add_argument("--rounds", type=int, default=1, help="how often to go through the faults")
     sub.add_argument("--seed", type=int, default=random.getrandbits(32), help="of its random choices")
     sub.add_argument("--keep", action="store_true", help="keep the data even if the check passes")
-    about = "play these scenes instead, or all of them: " + ", ".join(scenes.SCENES)
+    about = "play these scenes instead, or all but the storms: " + ", ".join(scenes.SCENES)
     sub.add_argument("--scenes", nargs="*", choices=scenes.SCENES, metavar="SCENE", help=about)
     sub.add_argument("--all", action="store_true", help="play the scenes after the load")
     sub.add_argument("--large-mib", type=int, default=2048, help="the size of the scenes' large transfers")

@@ -143,6 +143,7 @@ class Client:
                 final=self.final,
                 span=span,
                 fingerprint=archive.fingerprint(archive.build(stdout, stderr, files)),
+                as_tree=archive.tree_fingerprint(stdout, stderr, files),
                 stdout=stdout.decode(errors="replace"),
                 sha256=hashlib.sha256(files.get("data", b"")).hexdigest(),
                 litter=job["state"] == "succeeded" and any(out.glob(".sealrun-partial-*")),

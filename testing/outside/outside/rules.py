@@ -268,7 +268,8 @@ def signed(h: History, user: str, worker: str) -> Findings:
                         f"{name} was shown as {job[name]}, but signed as {getattr(proven, name)}",
                     )
     for files in h.files:
-        if files["job"] in outputs and files["fingerprint"] != outputs[files["job"]]:
+        saved = (files["fingerprint"], files.get("as_tree"))
+        if files["job"] in outputs and outputs[files["job"]] not in filter(None, saved):
             yield "12 right result", "the saved folder is not the signed archive"
         if files["final"] and not any(document["job"] == files["job"] for document in h.proofs):
             yield "13 proofs", "no proof was given"

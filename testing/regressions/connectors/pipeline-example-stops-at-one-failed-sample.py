@@ -4,9 +4,17 @@ from rig import *
 
 RUN = Path(os.environ.get("SEALRUN_SRC", "."), "examples/pipeline/run").resolve()
 TASKS = (
-    shell_task("trim", 'grep -v CORRUPT "$1" > trimmed.fastq', "reads")
-    + shell_task("align", 'cp "$1" aligned.sam', "reads", more='params.sample = { type = "string" }')
-    + shell_task("sort", 'cp "$1" sorted.bam', "alignments")
+    shell_task(
+        "demultiplex", 'while read -r name bases; do echo $bases > $name.fastq; done < "$2"', "sheet", "reads"
+    )
+    + shell_task("index", 'cp "$1" genome', "fasta")
+    + """[tasks.align]
+command = ["sh", "-c", 'grep -v CORRUPT "$0" > $1.bam', "{reads}", "{sample}"]
+params = { reads.type = "file", genome.type = "file", sample.type = "string" }
+[tasks.call]
+command = ["cat", "{bams}"]
+params = { genome.type = "file", bams = { type = "file", many = true } }
+"""
 )
 
 
@@ -15,11 +23,10 @@ def case_the_pipeline_carries_on_with_the_good_samples():
     with Rig() as rig:
         rig.add_worker("w", rig.add_user(urls=Line(rig, rtt_s=0.04).urls), tasks=TASKS)
         shutil.copy(RUN.with_name("SampleSheet.csv"), rig.dir)
-        (rig.dir / "fastq").mkdir()
         (rig.lab / "sealrun").symlink_to(BINARY)
-        for sample in ("P1", "P2", "P3"):
-            is_bad = sample == "P2" and not os.environ.get("CONTROL")
-            (rig.dir / f"fastq/{sample}.fastq").write_text("CORRUPT\n" if is_bad else "ACGT\n")
+        second = "ACGT" if os.environ.get("CONTROL") else "CORRUPT"
+        (rig.dir / "plate.fastq").write_text(f"P1 ACGT\nP2 {second}\nP3 ACGT\n")
+        (rig.dir / "genome.fa").write_text("ACGT\n")
         env = rig.env("alice") | {"PATH": f"{rig.lab}:{os.environ['PATH']}"}
         codes = [
             subprocess.run(
@@ -30,7 +37,7 @@ def case_the_pipeline_carries_on_with_the_good_samples():
         lacking = [
             sample
             for sample in ("P1", "P3")
-            if not (rig.dir / f"results/r1-sort-{sample}/sorted.bam").exists()
+            if not (rig.dir / f"results/r1-align-{sample}/{sample}.bam").exists()
         ]
         need(not lacking, f"three runs exited with {codes}, and the good samples {lacking} have no result")
 

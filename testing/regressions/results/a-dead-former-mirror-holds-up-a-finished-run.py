@@ -25,9 +25,42 @@ def use(rig, addresses):
     time.sleep(3)
 
 
-def case_a_restarted_worker_stores_a_result_although_a_former_mirror_is_dead():
+def kill_while_it_seals(rig, least):
+    """After the task's exit, with so many bytes of a blob or segment on the disk."""
+    folder, worker, end = rig.folders["w"], rig.processes["w"], time.monotonic() + 60
+
+    def is_sealing():
+        with contextlib.suppress(FileNotFoundError):
+            return any(folder.with_suffix(".jobs").glob("jobs/*/out")) and any(
+                path.stat().st_blocks * 512 > least for path in folder.glob("blobs/*.part")
+            )
+
+    while True:
+        need(time.monotonic() < end, "the sealing was missed; run this again")
+        worker.send_signal(signal.SIGSTOP)
+        time.sleep(0.002)
+        if is_sealing():
+            return rig.kill("w")
+        worker.send_signal(signal.SIGCONT)
+        time.sleep(0.005)
+
+
+def case_a_tree_is_stored_although_a_former_mirror_is_dead():
+    restart_while_sealing(400_000_000, 0)
+
+
+def case_so_is_a_blob_that_is_sealed_in_place():
+    restart_while_sealing(250_000_000, 40e6, disk_megabytes=320)
+
+
+def restart_while_sealing(size, least, disk_megabytes=None):
     with Rig() as rig:
-        rig.add_worker("w", rig.add_user())
+        # The file appears only at the exit, so none of it leaves early and all is still to be sealed.
+        script = f'SEALRUN_OUT="$TMPDIR" {rig.task} {rig.counter} run 0 {size} 0 && mv "$TMPDIR/data.bin" .'
+        tasks = shell_task("late", script, more="require_key = true")
+        rig.add_worker(
+            "w", rig.add_user(), tasks=tasks, under=disk_megabytes and rig.small_disk(disk_megabytes)
+        )
         own = []
         for name in ("m0", "m1", "m2", "m3"):
             rig.spawn(name, "mirror", "--dir", rig.dir / name, *rig.relay_flags(None))
@@ -37,13 +70,8 @@ def case_a_restarted_worker_stores_a_result_although_a_former_mirror_is_dead():
         rig.kill("m0")
         if os.environ.get("CONTROL") != "1":
             use(rig, own[1:])
-        rig.job("submit", "w", "reagent", "tag=run", "bytes=400000000", "--key", "K")
-        end, parts = time.monotonic() + 60, lambda: list((rig.folders["w"] / "blobs").glob("*.part"))
-        while not any(path.stat().st_blocks * 512 > 40e6 for path in parts()):
-            need(time.monotonic() < end, "the sealing was missed; run this again")
-            time.sleep(0.002)
-        rig.kill("w")
-        need(parts(), "the sealing was missed; run this again")
+        rig.job("submit", "w", "late", "--key", "K")
+        kill_while_it_seals(rig, least)
         start(rig)
         job = rig.job("wait", "w/K", "--out", "out", "--wait", "50s")
         need(

@@ -1,5 +1,7 @@
 """A holder of a result loses its disk. The other mirrors make the copy again, whether the worker is on or off."""
 
+from collections import Counter
+
 from sites import *
 
 TRIGGER = not os.environ.get("CONTROL")
@@ -13,14 +15,16 @@ def store_a_result(rig):
 
 
 def whole_copies(rig):
+    """How many each segment has."""
     files = rig.dir.glob("relay*/mirror/blobs/*/*")
-    return sum(not it.suffix for it in files)
+    return Counter(it.name for it in files if not it.suffix)
 
 
 def lose_a_holder(rig, index):
+    segments = list(whole_copies(rig))
     if TRIGGER:
         empty_node(rig, index)
-    until(lambda: whole_copies(rig) >= 2, "a new copy", 60)
+    until(lambda: min(whole_copies(rig)[it] for it in segments) >= 2, "a new copy", 60)
 
 
 def case_a_running_worker_does_not_send_it_again():

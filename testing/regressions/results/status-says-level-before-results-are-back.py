@@ -21,7 +21,7 @@ def case_a_disk_that_is_replaced_by_the_guide_loses_no_result():
         holder = next(
             index
             for index in range(2)
-            if any(path.stat().st_size > 5e7 for path in (rig.dir / f"relay{index}").rglob("*"))
+            if sum(path.stat().st_size for path in rig.dir.glob(f"relay{index}/mirror/blobs/*/*")) > 5e7
         )
         line.bytes_per_s = 2e6
         rig.kill("w")

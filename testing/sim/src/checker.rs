@@ -4,6 +4,9 @@
 use crate::truth::Facts;
 mod known;
 mod owed;
+mod pools;
+mod replacements;
+mod sets;
 mod sources;
 
 pub use owed::Owed;
@@ -61,6 +64,8 @@ pub struct Violation {
 pub struct Checker {
     /// A story has taken any outcome of this job from its worker and most of its mirrors.
     pub lost_with_three_disks: Option<JobId>,
+    /// See [`Checker::note_gap`].
+    has_gap: bool,
     worker: Verifier,
     jobs: BTreeMap<JobId, Job>,
     /// The job that ran under each user's key.
@@ -68,6 +73,7 @@ pub struct Checker {
     /// For each reagent, the job that consumed it, or whose outcome said that none ever will.
     reagents: BTreeMap<String, JobId>,
     verified: BTreeSet<Hash>,
+    cancel_sets: Vec<BTreeSet<JobId>>,
     /// Blobs that a worker has told its mirrors to delete.
     forgotten: BTreeSet<BlobId>,
     /// Users whose revocation is confirmed, and the worker processes that must know of it.
@@ -93,9 +99,13 @@ struct Job {
     /// Its outcome was not committed before this, in true time.
     open_at: Duration,
     spawns: u32,
+    /// What it was spawned as, by a member of its pool.
+    child: Option<JobId>,
     facts: Facts,
     /// How the task ended, and the hash of what it left.
     exit: Option<(i32, Hash)>,
+    /// The hash that the same has as a tree.
+    as_tree: Option<Hash>,
     receipt: Option<Hash>,
     outcome: Option<(Hash, Outcome)>,
     /// The digest that the key ledger gave for its outcome.
@@ -113,11 +123,13 @@ struct Job {
 impl Checker {
     pub fn new(worker: KeyProof) -> Self {
         Self {
+            has_gap: false,
             worker: Verifier::new(worker),
             jobs: BTreeMap::new(),
             keys: BTreeMap::new(),
             reagents: BTreeMap::new(),
             verified: BTreeSet::new(),
+            cancel_sets: Vec::new(),
             forgotten: BTreeSet::new(),
             revoked: BTreeMap::new(),
             worker_time_ms: 0,
@@ -133,16 +145,23 @@ impl Checker {
     }
 
     pub fn fail(&mut self, promise: Promise, what: String) {
+        if self.is_excused(promise) {
+            return;
+        }
         tracing::error!("{promise:?}: {what}");
         self.violation.get_or_insert(Violation { promise, what });
     }
 
     pub fn request(&self, job: JobId) -> Option<&Request> {
-        self.jobs.get(&job).map(|job| &job.request)
+        self.jobs.get(&self.parent_of(job)).map(|job| &job.request)
     }
 
     pub fn outcome(&self, job: JobId) -> Option<&Outcome> {
         Some(&self.jobs.get(&job)?.outcome.as_ref()?.1)
+    }
+
+    pub fn outcome_digest(&self, job: JobId) -> Option<Hash> {
+        Some(self.jobs.get(&job)?.outcome.as_ref()?.0)
     }
 
     pub fn has_run(&self, job: JobId) -> bool {
@@ -164,8 +183,10 @@ impl Checker {
             forbidden,
             open_at: now,
             spawns: 0,
+            child: None,
             facts: Facts::default(),
             exit: None,
+            as_tree: None,
             receipt: None,
             outcome: None,
             summary: None,
@@ -190,17 +211,21 @@ impl Checker {
         self.revoked.extend(informed.map(|informed| (user, informed)));
     }
 
-    pub fn note_spawn(&mut self, id: JobId, process: u64, now: Duration) {
+    pub fn note_spawn(&mut self, spawned: JobId, process: u64, now: Duration) {
+        let id = self.parent_of(spawned);
         let Some(job) = self.jobs.get_mut(&id) else {
             return self.fail(Promise::P4, format!("job {id:?} ran, and nobody asked for it"));
         };
         (job.spawns, job.open_at) = (job.spawns + 1, now);
-        let (user, was_unknown) = (job.request.user, job.unknown);
-        let first = job.key().map(|key| *self.keys.entry((user, key.into())).or_insert(id));
+        job.child = Some(spawned).filter(|&it| it != id);
+        let (user, was_unknown) = (job.request.user, job.unknown && !self.has_gap);
+        let first = job.key().and_then(|key| self.keys.insert((user, key.into()), id));
         let consumes = job.request.task() == Some(REAGENT);
-        let left_in = (job.request.task() == Some(GUARDED)).then(|| self.in_instrument.replace(id));
+        // Each member has an instrument of its own.
+        let is_guarded = job.request.task() == Some(GUARDED) && job.child.is_none();
+        let left_in = is_guarded.then(|| self.in_instrument.replace(id));
         let knows = |by: &Informed| process == by.process || process >= by.from_process;
-        if first.is_some_and(|first| first != id) {
+        if first.is_some_and(|first| first != id && !self.may_replace(id, first)) {
             self.fail(Promise::P1, format!("job {id:?} ran with the key of {first:?}"));
         } else if was_unknown {
             self.fail(Promise::P1, format!("job {id:?} started after it was called unknown"));
@@ -210,6 +235,9 @@ impl Checker {
             self.fail(Promise::P4, format!("job {id:?} started with no resume after {other:?}"));
         } else if consumes {
             self.use_up_reagent(id);
+        }
+        if process != 0 {
+            self.check_spawn_in_set(id);
         }
         self.check_spawn_with_sources(id);
         self.review(id);
@@ -221,19 +249,32 @@ impl Checker {
     }
 
     pub fn note_facts(&mut self, id: JobId, note: impl FnOnce(&mut Facts)) {
-        self.jobs.get_mut(&id).map(|job| &mut job.facts).map(note);
+        self.jobs.get_mut(&self.parent_of(id)).map(|job| &mut job.facts).map(note);
     }
 
-    pub fn note_exit(&mut self, id: JobId, code: i32, output: &Payload, now: Duration) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            job.exit = Some((code, output.content()));
+    pub fn note_exit(
+        &mut self,
+        id: JobId,
+        code: i32,
+        output: &Payload,
+        as_tree: Option<Hash>,
+        now: Duration,
+    ) {
+        if let Some(job) = self.jobs.get_mut(&self.parent_of(id)) {
+            (job.exit, job.as_tree) = (Some((code, output.content())), as_tree);
             job.open_at = if job.outcome.is_none() { now } else { job.open_at };
         }
     }
 
+    /// An early segment that was lost and dropped may be sealed again after a restart, under the same ID.
+    pub fn note_stored_anew(&mut self, segment: BlobId) {
+        self.forgotten.remove(&segment);
+    }
+
     pub fn note_forgotten(&mut self, blob: BlobId, now: Duration) {
         self.forgotten.insert(blob);
-        let owed = self.jobs.iter().find(|(_, job)| job.blob() == Some(blob) && job.is_owed(now));
+        let owed =
+            self.jobs.iter().find(|(_, job)| job.is_owed(now) && job.blobs().contains(&blob));
         if let Some((id, _)) = owed {
             self.fail(
                 Promise::P3,
@@ -303,7 +344,7 @@ impl Checker {
                 if job.outcome.get_or_insert_with(|| (digest, outcome.clone())).0 != digest {
                     return Err((Promise::P2, "has two outcomes"));
                 } else if job.is_owed(now)
-                    && job.blob().is_some_and(|id| self.forgotten.contains(&id))
+                    && job.blobs().iter().any(|id| self.forgotten.contains(id))
                 {
                     return Err((Promise::P3, "has an outcome whose result was deleted"));
                 }
@@ -334,8 +375,10 @@ impl Checker {
         let Some(reagent) = self.jobs[&id].reagent() else {
             return self.fail(Promise::P1, format!("job {id:?} used up a reagent without a key"));
         };
-        let first = *self.reagents.entry(reagent).or_insert(id);
-        if first != id {
+        let first = *self.reagents.entry(reagent.clone()).or_insert(id);
+        if self.may_replace(id, first) {
+            self.reagents.insert(reagent, id);
+        } else if !self.may_replace(first, id) {
             self.fail(Promise::P1, format!("jobs {first:?} and {id:?} each had the one reagent"));
         }
     }
@@ -347,18 +390,18 @@ impl Checker {
             _ => (None, None),
         };
         let job = &self.jobs[&id];
-        let is_rival = |other: &Job| {
+        // An analysis that has taken over a reagent's key keeps it from other users of its task.
+        let is_rival = |(&rival, other): (&JobId, &Job)| {
             other.request.user != job.request.user
-                && other.may_share_key()
+                && self.has_shared_key(rival)
+                && (job.may_share_key() || job.request.task() == other.request.task())
                 && other.reagent() == job.reagent()
         };
-        if promise.1 == Some(KeyScope::Worker) && !job.may_share_key() {
+        if promise.1 == Some(KeyScope::Worker) && !self.has_shared_key(id) {
             self.fail(Promise::P1, format!("job {id:?} consumes nothing, and spent a key for all"));
         } else if promise == (Some(false), Some(KeyScope::Worker)) {
             self.use_up_reagent(id);
-        } else if matches!(verdict, Verdict::Held(_))
-            && !(job.may_share_key() && self.jobs.values().any(is_rival))
-        {
+        } else if matches!(verdict, Verdict::Held(_)) && !self.jobs.iter().any(is_rival) {
             self.fail(Promise::P2, format!("job {id:?} was held up by a key that is not shared"));
         }
     }
@@ -367,6 +410,11 @@ impl Checker {
     fn review(&mut self, id: JobId) {
         if let Some((promise, what)) = self.jobs[&id].contradiction() {
             self.fail(promise, format!("job {id:?} {what}"));
+        } else if self.was_replaced_blindly(id) {
+            self.fail(
+                Promise::P1,
+                format!("job {id:?} was replaced for an outcome that it did not have"),
+            );
         }
     }
 }
@@ -395,8 +443,8 @@ impl Job {
         matches!(self.request.task(), Some(REAGENT) | None)
     }
 
-    fn blob(&self) -> Option<BlobId> {
-        Some(self.outcome.as_ref()?.1.output.as_ref()?.blob()?.id)
+    fn blobs(&self) -> Vec<BlobId> {
+        self.outcome.iter().flat_map(|it| &it.1.output).flat_map(Payload::blob_ids).collect()
     }
 
     fn contradiction(&self) -> Option<(Promise, &'static str)> {
@@ -417,14 +465,19 @@ impl Job {
             Some((Promise::P6, "failed because its confirmed inputs were deleted"))
         } else if outcome.started == Some(false) && self.spawns > 0 {
             Some((Promise::P1, "ran, and its outcome says that it did not"))
+        } else if outcome.started == Some(true)
+            && outcome.ran_on.as_ref().map(|it| it.child) != self.child
+        {
+            Some((Promise::Truth, "has an outcome that does not name the child that ran"))
         } else if outcome.exit_code.is_some_and(|code| Some(code) != self.exit.map(|it| it.0)) {
-            Some((Promise::P2, "has an exit code that its process did not have"))
+            Some((Promise::P5, "has an exit code that its process did not have"))
         } else if (told.is_some() || outcome.state == State::Succeeded)
-            && (told.is_none() || told != self.exit)
+            && (told.is_none()
+                || told != self.exit && told != self.exit.map(|it| it.0).zip(self.as_tree))
         {
             Some((Promise::P5, "has a result that its task did not make"))
         } else if outcome.state == State::Succeeded && outcome.exit_code != Some(0) {
-            Some((Promise::P2, "failed, and is said to have succeeded"))
+            Some((Promise::P5, "failed, and is said to have succeeded"))
         } else {
             None
         }

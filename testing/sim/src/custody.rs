@@ -3,10 +3,11 @@
 //! Each chunk of output is unique, so its hash stands for its bytes.
 
 use crate::{Promise, checker::Checker};
-use sealrun_archive::Inline;
+use sealrun_archive::{Inline, pages};
 use sealrun_protocol::{
     Hash, JobId,
     job::{Outcome, Payload, State},
+    tree::Root,
 };
 use std::{
     cell::RefCell,
@@ -54,6 +55,11 @@ fn delivered(outcome: &Outcome) -> Vec<Hash> {
     match &outcome.output {
         None => Vec::new(),
         Some(Payload::Blob(blob)) => blob.chunks.clone(),
+        Some(Payload::Tree(tree)) => {
+            let Root::Inline(page) = &tree.root else { return Vec::new() };
+            let items = pages::items(page, tree).unwrap_or_default();
+            items.iter().flat_map(|item| &item.chunks).map(|chunk| chunk.hash).collect()
+        }
         Some(Payload::Inline(bytes)) => {
             let stdout = Inline::read(bytes).map_or(&[][..], |archive| archive.stdout);
             stdout.as_chunks().0.iter().map(|&chunk| Hash(chunk)).collect()

@@ -38,6 +38,7 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_states() {
         "run: with jobs dropped behind the floor",
         "source: a large result, borrowed",
         "source: a permit outlived its user's grant",
+        "source: named while left",
         "state: a copy was fenced",
         "state: a new epoch",
         "state: a worker repaired damage",

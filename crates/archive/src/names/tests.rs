@@ -6,8 +6,10 @@ use proptest::prelude::*;
 fn manifest(paths: &[&[u8]]) -> Result<Arc<Manifest>, crate::Error> {
     let describe = |path: &&[u8]| match (path, path.windows(2).position(|two| two == b">>")) {
         (_, Some(at)) => Found::link(path[..at].into(), path[at + 2..].into()),
-        ([path @ .., b'/'], _) => Entry { path: path.into(), kind: Kind::Folder, len: 0 }.into(),
-        _ => Entry { path: path.to_vec(), kind: Kind::File, len: 0 }.into(),
+        ([path @ .., b'/'], _) => {
+            Entry { path: path.to_vec().into(), kind: Kind::Folder, len: 0 }.into()
+        }
+        _ => Entry { path: path.to_vec().into(), kind: Kind::File, len: 0 }.into(),
     };
     let mut found: Vec<Found> = paths.iter().map(describe).collect();
     found.sort_by(|a, b| a.entry.path.cmp(&b.entry.path));
@@ -138,7 +140,7 @@ fn a_folder_that_another_system_saved_verifies_here_until_it_is_changed() {
         let (dir, content) = (tempfile::tempdir().unwrap(), payload.content());
         let save = || {
             let placement = Placement::new(manifest.clone(), system);
-            let staging = Staging::open_as(dir.path(), content, placement)?;
+            let staging = Staging::open_as(dir.path(), (content, None), placement)?;
             staging.write_at(&bytes, 0).and_then(|()| staging.finish())
         };
         let saved = save().unwrap();

@@ -62,14 +62,17 @@ impl Folder {
     /// The kind and length of whatever has this path. No file counts as a program here. `None` is
     /// for what no archive holds, such as a FIFO.
     pub fn stat(&self, path: &[u8]) -> io::Result<Option<(Kind, u64)>> {
-        let stat: Stat =
-            self.within(path, |dir, name| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW))?;
+        let stat = self.status(path)?;
         Ok(match FileType::from_raw_mode(stat.st_mode) {
             FileType::Directory => Some((Kind::Folder, 0)),
             FileType::Symlink => Some((Kind::Link, 0)),
             FileType::RegularFile => Some((Kind::File, stat.st_size as u64)),
             _ => None,
         })
+    }
+
+    pub fn status(&self, path: &[u8]) -> io::Result<Stat> {
+        self.within(path, |dir, name| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW))
     }
 
     /// A link's target, as it was written.

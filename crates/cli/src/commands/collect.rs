@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use indicatif::ProgressBar;
-use sealrun_client::{Client, Error, Job, JobState, Progress, Renamed, Saved};
+use sealrun_client::{Client, Error, Glob, Job, JobState, Progress, Renamed, Saved};
 use sealrun_protocol::Address;
 use sealrun_protocol::limits::MAX_INLINE_BYTES;
 use sealrun_protocol::message::Stream;
@@ -57,12 +57,6 @@ impl LastProgress {
     }
 }
 
-/// One that is gone counts, so that asking for it fails and does not give nothing.
-pub fn has_result(job: &Job) -> bool {
-    let is_gone = job.expired && job.outcome_digest.is_some() && job.started != Some(false);
-    job.state == JobState::Succeeded || job.lost || job.result_bytes.is_some() || is_gone
-}
-
 /// A failure whose output is gone is still reported as that failure.
 pub fn has_output(job: &Job) -> bool {
     let at_hand = !job.expired || job.stdout.is_some() || !(job.deleted || is_large(job));
@@ -73,17 +67,18 @@ fn is_large(job: &Job) -> bool {
     job.result_bytes > Some(MAX_INLINE_BYTES as u64)
 }
 
-/// Draws `bar`, and fills in the job's text and file names.
+/// Draws `bar`, and fills in the job's text and file names. With patterns it saves `only` some files,
+/// and lists those.
 pub async fn save(
     client: &Client,
     job: &mut Job,
-    dir: &Path,
+    (dir, only): (&Path, &[Glob]),
     (last_progress, bar): (&LastProgress, ProgressBar),
     stop: &Stop,
 ) -> Result<Saved> {
-    let worker = job.worker_address;
+    let (id, worker) = (job.request, job.worker_address);
     let (mut has_begun, is_on_disk) = (false, &AtomicBool::new(false));
-    let download = client.fetch(job.request, dir, move |now: Progress| {
+    let progress = move |now: Progress| {
         // The first report only gives the size.
         if std::mem::replace(&mut has_begun, true) {
             last_progress.note(worker);
@@ -91,7 +86,13 @@ pub async fn save(
         is_on_disk.store(now.is_on_disk, Ordering::Relaxed);
         bar.set_length(now.total);
         bar.set_position(now.done);
-    });
+    };
+    let download = async {
+        match only {
+            [] => client.fetch(id, dir, progress).await,
+            _ => client.fetch_only(id, dir, only.into(), progress).await,
+        }
+    };
     // Checking and syncing files can take long, and a repeat would only begin that again.
     let disk_work = async {
         loop {
@@ -108,11 +109,19 @@ pub async fn save(
     };
     // A pipeline expects the folder even if the job left nothing.
     let saved = saved.and_then(|saved| Ok(std::fs::create_dir_all(dir).map(|()| saved)?));
-    let retry = || format!("`sealrun fetch {:.12} --out DIR` resumes", job.job);
+    let retry = || match only {
+        [] => format!("`sealrun fetch {:.12} --out DIR` resumes", job.job),
+        _ => format!(
+            "`sealrun status {:.12}` lists its files, and the same command resumes",
+            job.job
+        ),
+    };
     let saved =
         saved.map_err(|error| undelivered(job, error, "its result is not saved", retry()))?;
-    job.expires_at = None;
-    if (!job.listed && job.result_bytes.is_some()) || !saved.renamed.is_empty() {
+    job.expires_at.take_if(|_| only.is_empty());
+    if !only.is_empty() {
+        job.show_some_saved(&saved);
+    } else if (!job.listed && job.result_bytes.is_some()) || !saved.renamed.is_empty() {
         job.show_saved(&saved);
     }
     note_renamed(job);

@@ -34,7 +34,7 @@ pub struct Mirror {
     /// Another of the lab's mirrors that is gone for good. Reads and `worker recover` stop waiting for it
     #[arg(long, value_name = "ADDRESS")]
     lost: Vec<sealrun_protocol::Address>,
-    /// The large inputs that one user may leave here for a worker that is off [default: 64GiB]
+    /// The large inputs that one user may leave here for a worker that is off [default: 5TiB]
     #[arg(long, value_name = "SIZE")]
     left_quota: Option<bytesize::ByteSize>,
     #[command(flatten)]

@@ -1,6 +1,7 @@
 //! A job, in words. Whatever else is said, the reader learns whether the task may have started.
 
-use sealrun_client::{Job, JobState};
+use indicatif::HumanBytes;
+use sealrun_client::{Job, JobState, Priority};
 use sealrun_protocol::{Now, job::Reason};
 
 use crate::text;
@@ -41,6 +42,11 @@ pub fn started(job: &Job) -> String {
     if let Some(other) = &job.other_worker {
         return format!(
             "not on this worker, but its key was also given to {other}, where it may have"
+        );
+    }
+    if let Some(heir) = job.replaced_by.filter(|_| job.started == Some(false)) {
+        return format!(
+            "this job did not, but its key was given to job {heir:.12}, which may have"
         );
     }
     let answer = match (job.started, job.state) {
@@ -118,6 +124,9 @@ pub fn next_step(job: &Job) -> Option<String> {
             let there = text::word(&format!("{other}/{key}"));
             format!("`sealrun status {there}` shows that job; check the key for a mistake")
         }
+        JobState::Conflict if let Some(first) = job.conflicts_with.filter(|_| job.conflict_never_started) => {
+            format!("check the key for a mistake; if it is right, add --replace={first:.12}")
+        }
         JobState::Conflict => match (&job.held_by, job.conflicts_with) {
             (Some(name), _) => {
                 format!("ask {} or the lab what became of that job", text::line(name))
@@ -129,17 +138,17 @@ pub fn next_step(job: &Job) -> Option<String> {
             }
         },
         JobState::Unknown => "only the lab can tell you whether it ran".into(),
+        _ if let Some(heir) = job.replaced_by => format!("`sealrun status {heir:.12}` shows its replacement"),
         _ if let Some((other, key)) = job.other_worker.as_ref().zip(job.key.as_ref()) => {
             format!("`sealrun status {}` shows that job", text::word(&format!("{other}/{key}")))
         }
         _ if job.never_will() && job.key.is_some() => {
-            "its key stays spent on this worker, and the work may go to another".into()
+            format!("its key stays spent on this worker, and the work may go to another; to run it here after all, add --replace={id}")
         }
         _ if job.never_will() => "to run the work after all, repeat the command".into(),
         JobState::Failed if job.started == Some(false) && !job.sources.is_empty() => {
-            "your key stays spent; unless another job may have used its sample, fix the cause, and \
-             repeat the command with a new key"
-                .into()
+            format!("your key stays spent; unless another job may have used its sample, fix the cause, and \
+             repeat the command with --replace={id} or a new key")
         }
         _ if job.started == Some(false) => {
             "your key stays spent; ask the lab before you use its sample elsewhere".into()
@@ -182,6 +191,17 @@ pub fn unsent(jobs: &[Job]) -> Option<String> {
     })
 }
 
+/// For a repeat that asks for another priority than its waiting job has.
+pub fn kept_priority(job: &Job, asked: Priority) -> Option<String> {
+    let kept = job.priority.filter(|&it| it != asked && job.state < JobState::Running)?;
+    Some(format!(
+        "job {:.12} was sent before, so its priority stays {kept}. To change that, cancel it, and \
+         send it anew with {}",
+        job.job,
+        if job.key.is_some() { "--replace" } else { "a key" }
+    ))
+}
+
 /// The note that ends a wait.
 pub fn verdict(job: &Job) -> String {
     let mut lines = vec![headline(job)];
@@ -219,25 +239,36 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
     } else {
         "the worker no longer keeps its output"
     };
+    let delivered = job.delivered_bytes.zip(job.written_bytes);
     let fields = [
         ("job", Some(job.job.to_string())),
         ("worker", Some(job.worker.clone())),
         ("task", job.task.clone().map(|task| task + &params.collect::<String>())),
         ("key", job.key.clone()),
+        ("priority", job.priority.and_then(|it| it.unless_normal()).map(|it| it.to_string())),
         ("state", Some(job.state.to_string())),
         ("started", Some(started(job))),
         ("exit code", job.exit_code.map(|code| code.to_string())),
         ("note", job.note.clone().filter(|note| !note.is_empty())),
         ("ahead in queue", job.queue_place.map(|ahead| ahead.to_string())),
         ("waiting", job.waiting.as_ref().map(|why| why.trim_start_matches("waiting ").into())),
+        (
+            "delivered",
+            delivered.map(|(done, all)| {
+                format!("{} of the {} written so far", HumanBytes(done), HumanBytes(all))
+            }),
+        ),
         ("cancel", job.cancel_requested.then(|| "requested".into())),
         ("submitted", moment(job.submitted_at)),
         ("left", left(job).map(|left| left.replace("left on", "on"))),
         ("may be accepted until", moment(job.may_start_until)),
         ("ran", ran.map(|(from, to)| format!("from {from} to {to}, by the worker's clock"))),
+        ("ran on", job.ran_on.clone()),
+        ("CPU time", job.cpu_time.map(|time| format!("{:.3} s", time.as_secs_f64()))),
+        ("peak memory", job.peak_memory_bytes.map(|bytes| HumanBytes(bytes).to_string())),
         ("ended", moment(job.ended_at)),
         ("worker last seen", moment(job.last_seen).filter(|_| !job.state.is_over())),
-        ("result size", job.result_bytes.map(|bytes| indicatif::HumanBytes(bytes).to_string())),
+        ("result size", job.result_bytes.map(|bytes| HumanBytes(bytes).to_string())),
         ("files", files),
         ("fetch before", moment(job.expires_at)),
         ("expired", job.expired.then(|| gone.into())),
@@ -248,7 +279,7 @@ fn facts(job: &Job) -> impl Iterator<Item = [String; 2]> {
     ];
     let sources = job.sources.iter().map(|it| {
         let outcome = it.outcome_digest.map(|digest| format!(", outcome {digest}"));
-        let from = format!("{} of job {}", text::word(&it.path), it.job);
+        let from = format!("{} of job {}", text::word(&it.path), it.job.as_typed());
         [format!("input {}", text::word(&it.param)), from + &outcome.unwrap_or_default()]
     });
     fields.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).chain(sources)

@@ -1,4 +1,4 @@
-//! One job at a time: `run`, `submit`, `wait`, `status`, `cancel`, `fetch`, `logs`, `delete`; and
+//! One job at a time: `run`, `submit`, `wait`, `status`, `cancel`, `fetch`, `logs`; and
 //! all of them: `jobs`, `resume`.
 
 use std::collections::HashSet;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use sealrun_client::{Client, Error, Given, Job, JobState, Saved, Spec};
+use sealrun_client::{Client, Error, Given, Glob, Job, JobState, Priority, Saved, Spec};
 use sealrun_protocol::JobId;
 use sealrun_protocol::job::Params;
 
@@ -44,6 +44,13 @@ pub struct Request {
     /// that another worker was given, or of one that the lab has freed
     #[arg(long)]
     again: bool,
+    /// Give the key to this job, if its first job never started, or is no reagent and did not
+    /// succeed. To replace a replacement, name it by its ID
+    #[arg(long, value_name = "JOB", num_args = 0..=1, require_equals = true, default_missing_value = "", requires = "key")]
+    replace: Option<String>,
+    /// low, normal or urgent. It orders your own jobs; to pass other people's needs `fleet allow --urgent`
+    #[arg(long, default_value_t)]
+    priority: Priority,
     #[command(flatten)]
     sharing: super::sharing::Sharing,
 }
@@ -185,22 +192,23 @@ pub async fn release(client: &Client, references: Vec<String>, format: Format) -
 pub async fn fetch(
     client: &Client,
     job: Reference,
-    out: PathBuf,
+    (out, only): (PathBuf, Vec<Glob>),
     limit: TimeLimit,
     format: Format,
 ) -> Result<ExitCode> {
     let stop = limit.start(client)?;
     let id = find(client, &job, &stop).await?;
-    let _head_start = client.head_start(id, &out);
+    let _head_start = only.is_empty().then(|| client.head_start(id, &out));
     let mut job = follow(client, id, client.outcome(id), &stop).await?;
-    let message = if collect::has_result(&job) {
-        save(client, &mut job, &out, &stop).await?;
+    let message = if job.has_something_to_save() {
+        save(client, &mut job, (&out, &only), &stop).await?;
         output::note(format_args!("verified and saved in {}", out.display()));
         describe::headline(&job)
     } else {
         describe::verdict(&job)
     };
-    if format.tell(&job, message)? {
+    // A part is not what was asked for, so the job still stops a repeat.
+    if format.tell(&job, message)? && only.is_empty() {
         client.given(&job, Given::Files);
     }
     Ok(exit_code(&job))
@@ -228,13 +236,6 @@ pub async fn logs(
         Err(Error::Output(error)) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => about(client, id, result.map_err(Into::into)).await,
     }
-}
-
-pub async fn delete(client: &Client, job: Reference, format: Format) -> Result<()> {
-    let id = client.resolve(&job.job).await?;
-    let job = about(client, id, client.delete(id).await.map_err(Into::into)).await?;
-    let key = if job.key.is_some() { ", and its key stays spent" } else { "" };
-    format.confirm(&job, format_args!("the result of job {:.12} is given up{key}", job.job))
 }
 
 pub async fn resume(client: &Client, limit: TimeLimit, format: Format) -> Result<ExitCode> {
@@ -376,21 +377,38 @@ async fn send(
 ) -> Result<JobId> {
     let readers = request.sharing.readers();
     let Request { worker, task, key, ttl, again, leave, .. } = request;
+    let mut lists = std::collections::BTreeMap::<_, Vec<_>>::new();
+    request.params.into_iter().for_each(|(name, value)| lists.entry(name).or_default().push(value));
     let mut params = Params::new();
-    for (name, value) in request.params {
-        if params.insert(name.clone(), value).is_some() {
-            let twice =
-                anyhow!("the parameter {name} is given twice. Nothing was sent; give it once");
-            return Err(failure::coded("usage", twice));
-        }
-    }
-    let spec =
-        Spec { worker, task, params, out, key, readers, ttl, again, leave, ..Spec::default() };
+    lists
+        .into_iter()
+        .for_each(|(name, values)| params.extend(sealrun_protocol::param::list(&name, values)));
+    let replace = request.replace.map(Into::into);
+    let spec = Spec {
+        worker,
+        task,
+        params,
+        out,
+        key,
+        readers,
+        ttl,
+        again,
+        replace,
+        leave,
+        priority: request.priority,
+        ..Spec::default()
+    };
     let Some(saved) = stop.unless_interrupted(client.submit(spec)).await else {
         let why = "stopped while preparing the request. It may run only if `sealrun jobs` lists it";
         return Err(failure::coded("stopped", anyhow!(why)));
     };
-    Ok(saved?)
+    let id = saved?;
+    if request.priority != Priority::Normal {
+        describe::kept_priority(&client.job(id).await?, request.priority)
+            .into_iter()
+            .for_each(output::note);
+    }
+    Ok(id)
 }
 
 async fn finish(
@@ -409,8 +427,8 @@ async fn finish(
     };
     let mut job = follow(client, id, end, stop).await?;
     let mut saved = None;
-    if let Some(dir) = to.out.as_ref().filter(|_| collect::has_result(&job)) {
-        saved = Some(save(client, &mut job, dir, stop).await?);
+    if let Some(dir) = to.out.as_ref().filter(|_| job.has_something_to_save()) {
+        saved = Some(save(client, &mut job, (dir, &[]), stop).await?);
     }
     collect::warn_if_unlisted(&job);
     let is_read = match format {
@@ -435,9 +453,14 @@ async fn finish(
     Ok(job)
 }
 
-async fn save(client: &Client, job: &mut Job, dir: &Path, stop: &Stop) -> Result<Saved> {
+async fn save(
+    client: &Client,
+    job: &mut Job,
+    what: (&Path, &[Glob]),
+    stop: &Stop,
+) -> Result<Saved> {
     let display = (&collect::LastProgress::default(), output::progress_bar("fetching"));
-    let saved = collect::save(client, job, dir, display, stop).await;
+    let saved = collect::save(client, job, what, display, stop).await;
     saved.map_err(|error| failure::about(job.clone(), error))
 }
 
@@ -478,10 +501,13 @@ async fn narrate(client: &Client, id: JobId) -> Error {
             Ok(job) => job,
             Err(error) => return error,
         };
-        if let Some(upload) = &job.upload {
-            let bar = bar.get_or_insert_with(|| output::progress_bar("sending"));
-            bar.set_length(upload.total);
-            bar.set_position(upload.done);
+        let sent = job.upload.map(|it| ("sending", (it.done, it.total)));
+        let delivered = job.delivered_bytes.zip(job.written_bytes).map(|it| ("delivered", it));
+        if let Some((verb, (done, total))) = sent.or(delivered) {
+            let bar = bar.get_or_insert_with(|| output::progress_bar(verb));
+            bar.set_message(verb);
+            bar.set_length(total);
+            bar.set_position(done);
         } else {
             bar = None;
         }

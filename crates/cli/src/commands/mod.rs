@@ -13,6 +13,7 @@ pub mod history;
 pub mod identity;
 pub mod jobs;
 pub mod proof;
+pub mod sets;
 mod sharing;
 pub mod workers;
 

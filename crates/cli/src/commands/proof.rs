@@ -14,7 +14,7 @@ use super::jobs::Reference;
 use crate::output::{self, Format};
 
 /// The longest listing, as hex in UTF-16, and room for the rest.
-const MAX_PROOF_BYTES: u64 = 80 << 20;
+const MAX_PROOF_BYTES: u64 = 560 << 20;
 
 #[derive(Args)]
 pub struct Verify {
@@ -38,9 +38,10 @@ pub fn verify(args: Verify, format: Format) -> Result<()> {
     let bytes = read_proof(&args.file).with_context(|| format!("cannot read {name}"))?;
     let bytes = bytes.with_context(|| format!("{name} is far too large to be a proof"))?;
     // PowerShell saves redirected output as UTF-16.
-    let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
-    let proof: Proof = serde_json::from_str(&text)
+    let proof: Proof = serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0)
         .with_context(|| format!("{name} is not a proof as `sealrun proof` prints one"))?;
+    // It may list a million files.
+    drop(bytes);
     let job =
         proof.verify(args.dir.as_deref()).with_context(|| format!("{name} does not verify"))?;
     let signer = job.worker_address;

@@ -1,7 +1,8 @@
 //! The user's view of workers: `add`, `remove`, `workers`, `tasks`.
 
 use anyhow::Result;
-use sealrun_client::{Client, Worker};
+use indicatif::HumanBytes;
+use sealrun_client::{Client, Load, Worker};
 use sealrun_protocol::Address;
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
 use serde_json::json;
@@ -31,7 +32,7 @@ pub async fn list(client: &Client, format: Format) -> Result<()> {
     if workers.is_empty() {
         output::note("no workers yet: use `sealrun join INVITATION` or `sealrun add NAME ADDRESS`");
     }
-    let heading = ["NAME", "STATE", "LAST SEEN", "TASKS", "ADDRESS"].map(Into::into);
+    let heading = ["NAME", "STATE", "LAST SEEN", "TASKS", "LOAD", "ADDRESS"].map(Into::into);
     let rows = workers.iter().map(|worker| {
         let tasks = match (worker.allowed, worker.last_seen) {
             (true, _) => worker.tasks.len().to_string(),
@@ -43,7 +44,15 @@ pub async fn list(client: &Client, format: Format) -> Result<()> {
             (true, Some(_)) => "waiting",
             (true, None) => "online",
         };
-        [worker.name.clone(), state.into(), last_seen(worker), tasks, worker.address.to_string()]
+        let load = worker.load.map_or("-".into(), describe_load);
+        [
+            worker.name.clone(),
+            state.into(),
+            last_seen(worker),
+            tasks,
+            load,
+            worker.address.to_string(),
+        ]
     });
     let reasons = workers.iter().filter_map(|worker| {
         Some(
@@ -105,12 +114,27 @@ pub fn describe_tasks(tasks: &[TaskInfo]) -> String {
     tasks.iter().map(describe_task).collect::<Vec<_>>().join("\n\n")
 }
 
+fn describe_load(Load { running, queued, slots, used, resources }: Load) -> String {
+    let (used, all) = used.zip(resources).unwrap_or_default();
+    let memory = format!("{}/{}", HumanBytes(used.memory_bytes), HumanBytes(all.memory_bytes));
+    let parts = [
+        (true, format!("{running}/{slots} running")),
+        (queued > 0, format!("{queued} queued")),
+        (all.cpus > 0, format!("{}/{} cores", used.cpus, all.cpus)),
+        (used.memory_bytes > 0, memory),
+        (all.gpus > 0, format!("{}/{} GPUs", used.gpus, all.gpus)),
+    ];
+    Vec::from_iter(parts.into_iter().filter_map(|(is_shown, text)| is_shown.then_some(text)))
+        .join(", ")
+}
+
 fn describe_task(task: &TaskInfo) -> String {
     let key = if task.require_key { " (needs --key)" } else { "" };
     let colon = if task.description.is_empty() { "" } else { ": " };
     let readers = Vec::from_iter(task.readers.iter().map(ToString::to_string)).join(", ");
     let shared = if readers.is_empty() { readers } else { format!(" (shared with {readers})") };
-    let title = format!("{}{key}{shared}{colon}{}", task.name, task.description);
+    let needs = task.needs.map(|it| format!(" (takes {it})")).unwrap_or_default();
+    let title = format!("{}{key}{needs}{shared}{colon}{}", task.name, task.description);
     let params = task.params.iter().map(|param| {
         let need = param.default.as_ref().map(|value| format!("default {}", text::word(value)));
         let need = need
@@ -121,7 +145,7 @@ fn describe_task(task: &TaskInfo) -> String {
 }
 
 fn describe_type(param: &ParamInfo) -> String {
-    let mut words = vec![param.kind.clone()];
+    let mut words = vec![param.many.map_or(param.kind.clone(), |_| "many files".into())];
     words.extend(param.min.as_ref().map(|min| format!("from {min}")));
     words.extend(param.max.as_ref().map(|max| format!("up to {max}")));
     words.extend(param.pattern.as_ref().map(|pattern| format!("matching {pattern}")));

@@ -77,17 +77,15 @@ fn an_input_folder_of_links_arrives_as_files() {
 }
 
 #[test]
-fn an_expired_request_leaves_its_sealed_inputs_to_the_same_files_only() {
+fn an_expired_request_leaves_no_sealed_inputs_and_spends_no_key() {
     let lab = Lab::start();
-    let expire = |byte| {
+    lab.write("owner/spool/abandoned.part", "-");
+    lab.write("owner/spool/abandoned/segment", "half sealed");
+    for byte in [b'A', b'A', b'B'] {
         lab.write("reads", vec![byte; 2 << 20]);
         lab.run("run lab copy input=reads --key K --ttl 1ms").exits(13);
-        spools(&lab)
-    };
-    lab.write("owner/spool/abandoned.part", "half sealed");
-    let [first, same, changed] = [b'A', b'A', b'B'].map(expire);
-    assert_eq!([first.len(), changed.len()], [1, 1]);
-    assert!(same == first && changed != first);
+        assert_eq!(spools(&lab), [""; 0]);
+    }
     lab.run("run lab copy input=reads --key K --out got").exits(0);
     assert_eq!(lab.read("got/copy"), "B".repeat(2 << 20));
     eventually("the spool is deleted", || spools(&lab).is_empty());

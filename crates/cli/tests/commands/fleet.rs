@@ -1,6 +1,7 @@
 //! A fleet, run from the owner's home. `lab` is a worker from before the fleet.
 
 mod claims;
+mod turns;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -195,6 +195,7 @@ fn a_full_quota_and_a_revoked_user_get_a_clear_error() {
     assert_eq!(denied["error"]["code"], "not_allowed");
     lab.write("input", "x".repeat(2_000_000));
     lab.run("submit lab copy input=input --key fits --leave").exits(0);
+    lab.write("input", "y".repeat(2_000_000));
     let full = lab.run("submit lab copy input=input --key over --leave --json").exits(1).json();
     assert_eq!([&full["error"]["code"], &full["state"]], ["left_quota", "pending"]);
     assert!(full["left_until"].is_null(), "{full}");

@@ -74,15 +74,16 @@ fn a_worker_that_is_killed_while_sealing_goes_on_and_the_job_succeeds() {
     let script = format!("head -c 150000000 /dev/urandom > data; md5sum data > {}", sum.display());
     lab.run(&format!("submit lab script 'text={script}' --key k")).exits(0);
     let blobs = lab.path("lab/blobs");
-    let sealed = || Vec::from_iter(fs::read_dir(&blobs).unwrap().flatten());
-    eventually("some is sealed", || {
-        sealed().iter().any(|it| it.metadata().is_ok_and(|it| it.len() > 20 << 20))
-    });
+    let sealed = || {
+        let files = fs::read_dir(&blobs).unwrap().flatten().map(|it| it.path());
+        Vec::from_iter(files.filter(|path| path.extension().is_none()))
+    };
+    eventually("some is sealed", || !sealed().is_empty());
     lab.worker.kill();
-    let id = sealed()[0].path().with_extension("");
+    let segments = sealed();
     lab.start_worker();
     lab.run("wait lab/k --out out").exits(0);
-    assert!(id.exists(), "it began again under another key");
+    assert!(segments.iter().all(|it| it.exists()), "it began again under another key");
     let check = Command::new("md5sum").arg("-c").arg(sum).current_dir(lab.path("out")).output();
     assert!(check.unwrap().status.success());
 }

@@ -59,6 +59,23 @@ fn a_job_says_when_it_ran_although_its_worker_was_away_at_its_end() {
 }
 
 #[test]
+fn an_outcome_says_what_all_of_a_jobs_processes_used() {
+    let lab = Lab::start();
+    // Each `dd` fills its buffer, and keeps it until its reader has gone.
+    let hold = "dd if=/dev/zero bs=64M count=1 | (head -c1; sleep 6)";
+    let job = lab.run(&format!("run lab script 'text={hold} & {hold}; wait' --key K --json"));
+    let job = job.exits(0).json();
+    let mebibytes = job["peak_memory_bytes"].as_u64().unwrap() >> 20;
+    assert!((128..192).contains(&mebibytes), "{job}");
+    assert!((0.001..6.0).contains(&job["cpu_seconds"].as_f64().unwrap()), "{job}");
+    assert_eq!(lab.run("jobs --worker lab --json").json()[0]["cpu_seconds"], job["cpu_seconds"]);
+    lab.run("status lab/K").prints("CPU time").prints("peak memory");
+
+    let brief = lab.run("run lab script 'text=dd if=/dev/zero of=/dev/null bs=64M count=1' --json");
+    assert!((64..96).contains(&(brief.json()["peak_memory_bytes"].as_u64().unwrap() >> 20)));
+}
+
+#[test]
 fn a_compressor_behind_the_shell_finishes_its_file() {
     let lab = Lab::start();
     lab.run("run lab script 'text=seq 1000 | (sleep 2; cat) >table &' --out result").exits(0);

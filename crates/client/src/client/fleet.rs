@@ -18,6 +18,13 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const WITHOUT_COORDINATOR: Duration = Duration::from_secs(3);
 
 impl Client {
+    /// A worker's public keys, for sealing something to it.
+    pub async fn keys_of(&self, worker: Address) -> Result<sealrun_protocol::PublicKeys> {
+        self.pin(worker).await?;
+        let keys = self.state().core.book().worker(worker).map(|it| it.keys.clone());
+        keys.ok_or_else(|| self.unreachable(worker))
+    }
+
     /// Names the workers that have joined this home's fleets. A roster out of reach is no error.
     pub async fn discover_workers(&self) -> Result<()> {
         for mut fleet in Fleet::all(self.home())? {
@@ -97,8 +104,17 @@ impl Client {
 
     /// `None` if the fleet has no coordinator, or that does not answer.
     pub async fn ask_coordinator(&self, fleet: &Fleet, question: Question) -> Option<Answer> {
+        self.ask_worker(fleet, fleet.roster().coordinators_address()?, question).await
+    }
+
+    /// The same for a question that another of the fleet's workers answers.
+    pub async fn ask_worker(
+        &self,
+        fleet: &Fleet,
+        host: Address,
+        question: Question,
+    ) -> Option<Answer> {
         let (appointment, _) = fleet.roster().appointment()?;
-        let host = fleet.roster().coordinators_address()?;
         let call = Call { number: Rng::system().u64(), appointment, question };
         let ask = async {
             while self.pin(host).await.is_err() {}

@@ -68,7 +68,7 @@ impl Client {
 
 fn view(book: &Book, worker: Address, row: Row) -> Job {
     let local = |time_ms| Some(Time(book.local_ms(worker, time_ms)));
-    let open = Job {
+    let mut open = Job {
         job: row.job,
         request: row.job,
         key: row.key,
@@ -89,6 +89,7 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         let (note, ended_at) = (Some(ending.note), local(ending.time_ms));
         return Job { state: JobState::Unknown, note, ended_at, ..open };
     }
+    ending.ran.into_iter().for_each(|ran| open.show_run(ran));
     Job {
         state: ending.summary.state.into(),
         started: ending.summary.started,
@@ -99,8 +100,6 @@ fn view(book: &Book, worker: Address, row: Row) -> Job {
         deleted: ending.deleted,
         lost: ending.summary.lost == Some(true),
         note: Some(ending.note).filter(|note| !note.is_empty()),
-        started_at: ending.ran.map(|it| Time(it.started_ms)),
-        exited_at: ending.ran.map(|it| Time(it.exited_ms)),
         ended_at: local(ending.time_ms),
         result_bytes: ending.result_bytes.filter(|_| !ending.deleted),
         ..open

@@ -88,6 +88,21 @@ impl Client {
         self.look_elsewhere(job.ok_or_else(|| Error::NoSuchJob(id.to_string()))?).await
     }
 
+    /// What is saved about each of these jobs, for a caller who passes it on to the user.
+    pub async fn views(&self, ids: &[JobId]) -> Result<Vec<Job>> {
+        let ids = ids.to_vec();
+        let jobs = self.look(move |transaction| {
+            let view = |id| {
+                transaction.recall(id)?;
+                let view = transaction.state().view(id);
+                let mut job = view.ok_or_else(|| Error::NoSuchJob(id.to_string()))?;
+                transaction.look_elsewhere(&mut job).map(|()| job)
+            };
+            ids.into_iter().map(view).collect::<Result<Vec<_>>>()
+        });
+        jobs.await.inspect(|jobs| jobs.iter().for_each(|job| self.note_returned(job, Given::End)))
+    }
+
     /// A call is returning this much of the job.
     pub(super) fn note_returned(&self, job: &Job, given: Given) {
         if !self.0.options.says_given {
@@ -160,7 +175,7 @@ impl Client {
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
         self.briefly_unless(self.describe_result(&mut job), |_| false).await;
         self.note_returned(&job, Given::End);
-        Ok(job)
+        self.look_for_heir(job).await
     }
 
     /// For a wait whose time has run out: asks once more about the jobs that were last heard of as

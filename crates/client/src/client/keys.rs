@@ -78,6 +78,7 @@ impl Client {
         if specs.iter().all(|it| it.key.is_none() || it.again) {
             return attempt(specs).await;
         }
+        self.learn_heirs_elsewhere(&specs).await?;
         match attempt(specs.clone()).await {
             Err(Error::Spec { index, source })
                 if source.is_for_other_worker() && self.is_spent(&specs[index]).await => {}
@@ -90,8 +91,9 @@ impl Client {
         attempt(specs).await
     }
 
-    async fn is_spent(&self, Spec { worker, key, .. }: &Spec) -> bool {
-        let Some(key) = key else { return false };
+    async fn is_spent(&self, Spec { worker, key, replace, .. }: &Spec) -> bool {
+        // A replacement would start although its key is spent.
+        let (Some(key), None) = (key, replace) else { return false };
         let Ok(worker) = self.find_worker(worker).await else { return false };
         let answer = self.ask_briefly_for_key(worker, key).await;
         matches!(answer, Some(WorkerMessage::Found(_, Some(_))))
@@ -134,14 +136,18 @@ impl Client {
     }
 
     /// A sheet may name many keys, and must not wait out the same silence for each.
-    async fn ask_briefly_for_key(&self, worker: Address, key: &str) -> Option<WorkerMessage> {
+    pub(super) async fn ask_briefly_for_key(
+        &self,
+        worker: Address,
+        key: &str,
+    ) -> Option<WorkerMessage> {
         if self.state().core.is_silent(worker, Now::system()) {
             return None;
         }
         self.briefly(worker, self.query(worker, ClientMessage::Find(key.into()))).await
     }
 
-    async fn with_key<T: Send + 'static>(
+    pub(super) async fn with_key<T: Send + 'static>(
         &self,
         worker: Address,
         key: &str,

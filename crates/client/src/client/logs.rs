@@ -78,16 +78,16 @@ impl Client {
                 live = self.live_logs(id, follow, &mut tail) => return live,
             };
         }
-        let blob = match self.result(&job).await? {
+        let result = match self.result(&job).await? {
             Some(Payload::Inline(bytes)) => return tail.pass_all(&bytes),
-            Some(Payload::Blob(blob)) => blob,
+            Some(large) => self.package(id, large)?,
             None => return Ok(()),
         };
         let (starts, sources, mut failure) = (tail.next, self.sources(&job), None);
         let pass = |stream, offset, bytes: &[u8]| {
             tail.pass(stream, offset, bytes).map_err(|error| failure.insert(error).kind().into())
         };
-        let outcome = self.0.transfers.streams(&blob, &sources, starts, pass).await;
+        let outcome = self.0.transfers.streams(&result, &sources, starts, pass).await;
         match (failure, outcome) {
             (Some(failure), _) => Err(Error::Output(failure)),
             (None, Err(error)) => Err(self.why_unreadable(&job, error).await),
@@ -222,6 +222,6 @@ fn small_result(state: &State, id: JobId) -> Option<Vec<u8>> {
     let entry = state.core.book().job(id)?;
     match entry.result().ok()?.filter(|_| entry.contradiction.is_none() && !entry.deleted)? {
         Payload::Inline(bytes) => Some(bytes),
-        Payload::Blob(_) => None,
+        Payload::Blob(_) | Payload::Tree(_) => None,
     }
 }

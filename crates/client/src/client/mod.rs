@@ -2,6 +2,8 @@
 
 mod backups;
 mod boot;
+mod bulk;
+mod cancels;
 mod deadline;
 mod driver;
 mod fleet;
@@ -11,10 +13,11 @@ mod input_folders;
 mod inquiry;
 mod jobs;
 mod keys;
-mod left;
 mod logs;
+mod moves;
 mod read_ahead;
 mod refill;
+mod replacement;
 mod results;
 mod retention;
 mod rows;
@@ -36,6 +39,7 @@ mod workers;
 pub use backups::{NoKeys, seal_recovery, unseal_recovery};
 pub use head_start::HeadStart;
 pub use refill::Refill;
+pub use replacement::Replace;
 pub use sources::FileUrl;
 pub use submit::{Rehearsal, Spec};
 pub use updates::Updates;
@@ -169,6 +173,8 @@ impl Client {
         let client = self.within(Some(self.0.options.patience));
         let closed = async {
             client.finish_reports().await;
+            let deletions = client.state().deletions.clone();
+            drop(deletions.write().await);
             let tidy = |transaction: &mut Transaction| {
                 transaction.prepare_next_start();
                 Ok(())

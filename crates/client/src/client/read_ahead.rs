@@ -33,7 +33,7 @@ impl Client {
     /// The job is being passed on as ended.
     pub(super) fn expect_fetch(&self, job: &Job) {
         let (sources, mut state) = (self.sources(job), self.state());
-        let blob = state.core.book().job(job.job).and_then(|entry| entry.blob());
+        let blob = state.core.book().job(job.job).and_then(|entry| entry.large_result()?.blob());
         let Some(blob) = blob.filter(|blob| blob.len <= MAX_RESULT_BYTES).cloned() else { return };
         let ended = &mut state.read_ahead.ended;
         if ended.len() == MAX_ENDED {

@@ -5,14 +5,14 @@ use crate::{
     Error, Given, Job, Progress, Result, Saved, core::Entry, error::At, job::MAX_TEXT_BYTES,
     listing, transfers::Sources,
 };
-use sealrun_archive::Inline;
+use sealrun_archive::{Filter, Glob, Inline};
 use sealrun_protocol::{
     JobId, Now,
-    job::{Blob, Excerpt, Payload, Verdict},
+    job::{Excerpt, Payload, Verdict},
     message::{ClientMessage, WorkerMessage},
 };
 use sealrun_storage::on_thread;
-use sealrun_transfer::fetch::Locate;
+use sealrun_transfer::{fetch::Locate, reading::Package};
 use std::{path::Path, pin::pin, sync::Arc};
 use tokio::time::timeout;
 
@@ -52,6 +52,26 @@ impl Client {
         Ok(saved)
     }
 
+    /// Saves and verifies only the files that match, and pulls little else. Each pattern must match
+    /// something. That does not collect the result.
+    pub async fn fetch_only(
+        &self,
+        id: JobId,
+        dir: &Path,
+        only: Vec<Glob>,
+        progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved> {
+        let job = self.over(id).await?;
+        let result = self.result(&job).await?;
+        let empty = || job.outcome_digest.and(sealrun_archive::inline(&[], &[]));
+        let result = self.package(id, result.or_else(empty).ok_or(Error::NoResult(job.job))?)?;
+        let (filter, sources) = (Filter::Only(only), self.sources(&job));
+        match self.0.transfers.download_only((&result, &filter), &sources, dir, progress).await {
+            Ok(saved) => Ok(saved),
+            Err(error) => Err(self.why_unreadable(&job, error).await),
+        }
+    }
+
     async fn save_result(
         &self,
         job: &Job,
@@ -62,12 +82,16 @@ impl Client {
         if let Some(result) = result.as_ref().filter(|_| self.0.input_folders.any_in(dir)) {
             self.0.input_folders.check(dir, &self.names_in(job, result).await?)?;
         }
+        // An earlier wait may have pulled scratch that the task then deleted.
+        if result.as_ref().is_none_or(Payload::is_inline) {
+            self.0.transfers.discard_early(job.job, dir).await;
+        }
         match result {
-            Some(Payload::Blob(blob)) => self.download(job, &blob, dir, progress).await,
             Some(Payload::Inline(bytes)) => {
                 let dir = dir.to_owned();
                 Ok(on_thread(move || Inline::read(&bytes)?.unpack(&dir)).await?)
             }
+            Some(large) => self.download(job, large, dir, progress).await,
             None if job.outcome_digest.is_some() => Ok(Saved::default()),
             None => Err(Error::NoResult(job.job)),
         }
@@ -78,8 +102,10 @@ impl Client {
         let name = |it: &sealrun_archive::Entry| String::from_utf8_lossy(&it.path).into_owned();
         match result {
             Payload::Inline(bytes) => Ok(Inline::read(bytes)?.files.iter().map(name).collect()),
-            Payload::Blob(blob) => {
-                match self.0.transfers.summary(blob, None, &self.sources(job), 0).await {
+            large => {
+                let result = self.package(job.job, large.clone())?;
+                match self.0.transfers.summary(&result, &[None, None], &self.sources(job), 0).await
+                {
                     Ok(all) => Ok(all.files.iter().map(name).collect()),
                     Err(error) => Err(self.why_unreadable(job, error).await),
                 }
@@ -100,8 +126,7 @@ impl Client {
             return on_thread(move || Some(rest.fill(&dir).ok()?.1)).await;
         }
         let result = self.with_jobs(vec![id], move |it| it.core.book().job(id)?.result().ok()?);
-        let blob = match result.await.ok()?? {
-            Payload::Blob(blob) => blob,
+        let result = match result.await.ok()?? {
             Payload::Inline(signed) => {
                 let mut found = signed.clone();
                 let compare = move || {
@@ -109,34 +134,42 @@ impl Client {
                 };
                 return on_thread(compare).await;
             }
+            large => large,
         };
-        progress(Progress { total: blob.len, is_on_disk: true, ..Progress::default() });
+        progress(Progress { total: result.size(), is_on_disk: true, ..Progress::default() });
         on_thread(move || {
             let listing = listing::load(&home, id)?;
-            sealrun_archive::find_saved(&blob, listing::checked(id, &listing)?, &dir).ok()
+            sealrun_archive::find_saved(&result, listing::checked(id, &listing)?, &dir).ok()
         })
         .await
     }
 
-    async fn signed_blob(&self, id: JobId) -> Option<(Blob, Option<Box<Excerpt>>)> {
-        let blob = self.with_jobs(vec![id], move |state| {
-            let Verdict::Ended(outcome) = state.core.book().job(id)?.verdict()? else {
-                return None;
-            };
-            Some((outcome.output.as_ref()?.blob()?.clone(), outcome.excerpt.clone()))
-        });
-        blob.await.ok().flatten()
+    /// Unless it is inline.
+    pub(super) async fn signed_result(&self, id: JobId) -> Option<Payload> {
+        let read =
+            move |state: &mut State| state.core.book().answering(id)?.1.large_result().cloned();
+        self.with_jobs(vec![id], read).await.ok().flatten()
+    }
+
+    pub(super) fn package(&self, id: JobId, result: Payload) -> Result<Arc<Package>> {
+        Ok(Package::new(result, self.excerpt(id).map(|it| it.listing))?)
+    }
+
+    fn excerpt(&self, id: JobId) -> Option<Box<Excerpt>> {
+        match self.state().core.book().answering(id)?.1.verdict()? {
+            Verdict::Ended(outcome) => outcome.excerpt.clone(),
+            _ => None,
+        }
     }
 
     /// Adds the text and the file names of a large result, if they can be had in good time.
     pub(super) async fn describe_result(&self, job: &mut Job) {
         let id = job.job;
-        let Some((blob, excerpt)) = self.signed_blob(id).await.filter(|_| !job.expired) else {
-            return;
-        };
-        let sources = self.sources(job);
-        let summary =
-            self.0.transfers.summary(&blob, excerpt.as_deref(), &sources, MAX_TEXT_BYTES as u64);
+        let result = self.signed_result(id).await.filter(|_| !job.expired);
+        let Some(Ok(result)) = result.map(|it| self.package(id, it)) else { return };
+        let (sources, streams) =
+            (self.sources(job), self.excerpt(id).map(|it| it.streams).unwrap_or_default());
+        let summary = self.0.transfers.summary(&result, &streams, &sources, MAX_TEXT_BYTES as u64);
         match self.in_line(summary).await {
             Some(Ok(all)) => {
                 job.show_output([all.stdout.as_deref(), all.stderr.as_deref()], &all.files)
@@ -168,15 +201,17 @@ impl Client {
     async fn download(
         &self,
         job: &Job,
-        blob: &Blob,
+        result: Payload,
         dir: &Path,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         self.read_ahead(job.job).await;
-        let saved = match self.0.transfers.download(blob, &self.sources(job), dir, progress).await {
-            Ok(saved) => saved,
-            Err(error) => return Err(self.why_unreadable(job, error).await),
-        };
+        let result = self.package(job.job, result)?;
+        let saved =
+            match self.0.transfers.download(&result, &self.sources(job), dir, progress).await {
+                Ok(saved) => saved,
+                Err(error) => return Err(self.why_unreadable(job, error).await),
+            };
         let (home, id, names) = (self.home().clone(), job.job, saved.listing.clone());
         if let Err(error) = on_thread(move || listing::save(&home, id, &names)).await {
             tracing::warn!(job = %id, %error, "cannot keep the result's listing for its proof");
@@ -209,10 +244,10 @@ impl Client {
             None if job.lost => Err(Error::Lost(id)),
             None if job.expired => Err(Error::Expired(id)),
             // A worker that was restored may have it again, and says so sooner than a download.
-            Some(Payload::Blob(blob)) if job.expired => {
+            Some(large) if job.expired && !large.is_inline() => {
                 let answer = self.ask(worker, ClientMessage::Watch(id, true)).await?;
                 let is_kept = matches!(answer, WorkerMessage::Statement(signed) if Some(signed.digest()) == job.outcome_digest);
-                if is_kept { Ok(Some(Payload::Blob(blob))) } else { Err(Error::Expired(id)) }
+                if is_kept { Ok(Some(large)) } else { Err(Error::Expired(id)) }
             }
             result => Ok(result),
         }
@@ -225,6 +260,9 @@ impl Client {
             let client = shared.upgrade().map(|shared| Self(shared, None));
             Box::pin(async move {
                 let Some(client) = client else { return Vec::new() };
+                if client.pin(worker).await.is_err() {
+                    return Vec::new();
+                }
                 client.state().core.locate_mirrors(worker, Now::system());
                 client.send();
                 let found = |State { core, .. }: &State| {
@@ -236,15 +274,20 @@ impl Client {
     }
 
     pub(super) fn sources(&self, job: &Job) -> Sources {
-        let (worker, state) = (job.worker_address, self.state());
+        let state = self.state();
         let book = state.core.book();
-        let holders = match book.job(job.job).and_then(|entry| entry.verdict()) {
-            Some(Verdict::Ended(outcome)) => outcome.holders.clone().unwrap_or_default(),
-            _ => Vec::new(),
+        let (worker, holders) = match book.job(job.job).and_then(|entry| entry.verdict()) {
+            Some(Verdict::Ended(it)) => {
+                (it.holder(job.worker_address), it.holders.clone().unwrap_or_default())
+            }
+            _ => (job.worker_address, Vec::new()),
         };
+        // This home may never have called a pool's member.
+        let mirrors = Some(book.mirrors_of(worker)).filter(|it| !it.is_empty());
         Sources {
+            job: job.job,
             worker,
-            mirrors: book.mirrors_of(worker),
+            mirrors: mirrors.unwrap_or_else(|| holders.clone()),
             holders,
             former_keys: state.core.former_keys_at(worker).into(),
         }

@@ -1,11 +1,11 @@
 //! For how long a worker keeps a result: collecting it, giving it up, and asking if it is there.
 
-use super::{Client, State, store::listed};
+use super::{Client, State, cancels::LOOKUPS_AT_ONCE, store::listed};
 use crate::{
     Error, Given, Job, Result,
     core::{Book, Entry, Handed},
 };
-use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use sealrun_protocol::{
     Address, JobId, Now,
     message::{ClientMessage, WorkerMessage},
@@ -94,6 +94,18 @@ impl Client {
                 job => Err(Error::Denied(job.worker, "it has no such job for this user".into())),
             },
         }
+    }
+
+    /// Like [`Client::delete`], for jobs that are given as for [`Client::resolve`]. It gives up none
+    /// unless all have outcomes. After any other error, repeat it.
+    pub async fn delete_many(&self, references: Vec<String>) -> Result<Vec<Job>> {
+        let ended = |reference: String| async move {
+            let job = self.over(self.resolve(&reference).await?).await?;
+            job.outcome_digest.map(|_| job.request).ok_or(Error::NoResult(job.job))
+        };
+        let ids = stream::iter(references).map(ended).buffered(LOOKUPS_AT_ONCE);
+        let ids: Vec<_> = ids.try_collect().await?;
+        stream::iter(ids).map(|id| self.delete(id)).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
     /// Jobs with no key whose results are not here, and which the worker may drop within this time.

@@ -1,14 +1,13 @@
 //! Inputs that name another job's file, as `sealrun://WORKER/JOB/PATH`.
 
 use super::{Client, Spec, sharing::Owner};
-use crate::{Error, JobState, Result};
+use crate::{Error, JobState, Result, core::Draft};
 use futures_util::{StreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
-    job::Params,
     job_key::{Case, form},
     message::{ClientMessage, WorkerMessage},
-    source::{Permit, Source, Terms},
+    source::{self, Source},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,23 +63,65 @@ impl FileUrl {
 }
 
 impl Client {
-    /// Names each job by the ID on its receipt, which is the same from every machine.
+    /// Names each job by the ID on its receipt, which is the same from every machine, or else by that
+    /// of its left request. [`Core::authorise`](crate::core::Core::authorise) completes them.
     pub(super) async fn named_sources(
         &self,
         (worker, key): (Address, Option<&str>),
         urls: Urls,
     ) -> Result<Option<Vec<Source>>> {
-        let mut jobs = BTreeMap::<_, Params>::new();
-        for (param, url) in urls {
-            let source = self.source_for((worker, key), &url).await?;
-            jobs.entry(source).or_default().insert(param, url.path);
-        }
-        let source = |((lender, job), files)| {
-            let terms = Terms { lender, job, borrower: worker };
-            let permit = (lender != worker).then(|| self.permit(terms));
-            Source { worker: lender, job, files, permit }
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        urls.into_iter().for_each(|it| named.entry(it.1.job_name()).or_default().push(it));
+        let look_up = |urls: Vec<(String, FileUrl)>| async move {
+            self.source_for((worker, key), &urls[0].1).await.map(|source| (source, urls))
         };
-        Ok(Some(Vec::from_iter(jobs.into_iter().map(source))).filter(|all| !all.is_empty()))
+        let mut lookups = stream::iter(named.into_values()).map(look_up).buffered(LOOKUPS_AT_ONCE);
+        let mut jobs = BTreeMap::new();
+        while let Some((source, urls)) = lookups.next().await.transpose()? {
+            let Source { files, .. } = jobs.entry((source.worker, source.job)).or_insert(source);
+            files.extend(urls.into_iter().map(|(param, url)| (param, url.path)));
+        }
+        let sources = Vec::from_iter(jobs.into_values());
+        if source::are_too_many(&sources) {
+            return Err(Error::TooManyFiles);
+        }
+        Ok(Some(sources).filter(|all| !all.is_empty()))
+    }
+
+    /// A left request may turn out to repeat another job. A step that named it goes on doing so, or
+    /// its own repeat would be other work.
+    pub(super) async fn keep_earlier_names(&self, draft: &mut Draft) -> Result<()> {
+        let Some(mut sources) = draft.sources.take() else { return Ok(()) };
+        let tags = Vec::from_iter(draft.tags());
+        let renamed = self.look(move |transaction| {
+            tags.iter().try_for_each(|&tag| transaction.recall_tagged(tag))?;
+            let mut left = BTreeMap::new();
+            let state = transaction.state();
+            for (_, entry) in tags.iter().flat_map(|&tag| state.core.book().tagged(tag)) {
+                let request = entry.request.as_ref().filter(|_| !entry.is_turned_away());
+                let named = request.and_then(|it| it.0.sources.as_deref()).unwrap_or_default();
+                left.extend(named.iter().filter_map(|it| Some((it.job.short(), it.due_ms?))));
+            }
+            drop(state);
+            let is_new = |it: &&mut Source| !left.is_empty() && !left.contains_key(&it.job.short());
+            for source in sources.iter_mut().filter(is_new) {
+                let key =
+                    transaction.state().core.book().job(source.job).and_then(|it| it.key.clone());
+                let Some(key) = key else { continue };
+                transaction.recall_key(source.worker, &key)?;
+                let state = transaction.state();
+                let keyed = state.core.book().keyed(source.worker, &key);
+                let aliases = keyed.filter(|(_, entry)| entry.alias() == Some(source.job));
+                let named =
+                    aliases.filter_map(|(id, _)| Some((id, *left.get(&id.short())?))).last();
+                if let Some((alias, due_ms)) = named {
+                    (source.job, source.due_ms) = (alias, Some(due_ms));
+                }
+            }
+            Ok(sources)
+        });
+        draft.sources = Some(renamed.await?);
+        Ok(())
     }
 
     /// For each spec, the others whose files it takes, by parameter. Any other source is looked up, and must be there.
@@ -144,7 +185,7 @@ impl Client {
         &self,
         (worker, key): (Address, Option<&str>),
         url: &FileUrl,
-    ) -> Result<(Address, JobId)> {
+    ) -> Result<Source> {
         let source = self.source_job(url).await;
         if let (Err(error), Some(key)) = (&source, key)
             && let Some(id) = self.dropped_source(url, error).await?
@@ -152,7 +193,9 @@ impl Client {
                 self.ask(worker, ClientMessage::Find(key.into())).await?
         {
             match self.owner(job).await? {
-                Owner::User => return Ok((self.find_worker(&url.worker).await?, id)),
+                Owner::User => {
+                    return Ok(Source::new(self.find_worker(&url.worker).await?, id, [].into()));
+                }
                 Owner::Unknown => return Err(self.unreachable(worker)),
                 Owner::Colleague(_) => {}
             }
@@ -175,8 +218,8 @@ impl Client {
         })
     }
 
-    /// Its worker and ID. It waits for the receipt only if this client is sending the request.
-    async fn source_job(&self, url: &FileUrl) -> Result<(Address, JobId)> {
+    /// With no files yet. It waits for the receipt only if this client is sending the request.
+    async fn source_job(&self, url: &FileUrl) -> Result<Source> {
         let worker = self.find_worker(&url.worker).await?;
         let id = match self.whole_id(worker, url).await {
             Some(id) => id,
@@ -201,22 +244,19 @@ impl Client {
                 break;
             }
         }
-        let why = match is_accepted(&job) {
-            true if job.worker_address == worker => return Ok((worker, job.job)),
+        let is_left = job.state == JobState::Pending && job.left_until.is_some();
+        let deadline =
+            || Some(self.state().core.book().job(job.job)?.request.as_ref()?.0.deadline_ms);
+        let due_ms = is_left.then(deadline).flatten();
+        let why = match is_accepted(&job) || due_ms.is_some() {
+            true if job.worker_address == worker => {
+                return Ok(Source { due_ms, ..Source::new(worker, job.job, [].into()) });
+            }
             true => format!("it is a job of {}", job.worker),
             false => format!("it has no receipt, and its state is {}", job.state),
         };
         let name = job.key.map_or(url.job_name(), |key| format!("{}/{key}", url.worker));
         Err(Error::BadSource { name, why })
-    }
-
-    pub(super) fn permit(&self, terms: Terms) -> Permit {
-        let state = self.state();
-        let book = state.core.book();
-        let receipt =
-            book.job(terms.job).and_then(|it| Some(it.receipt.as_ref()?.statement.time_ms));
-        let card = book.worker(terms.lender).and_then(|it| Some(it.card.as_ref()?.time_ms));
-        Permit::new(&self.home().identity(), terms, receipt.max(card).unwrap_or_default())
     }
 }
 

@@ -1,21 +1,27 @@
-//! Sealed inputs on this machine's disk: making them, reusing them and deleting them.
+//! Sealed inputs on this machine's disk: making them and deleting them.
+//!
+//! Each request has a folder with a file for each segment. Requests that share a segment share its
+//! file by a hard link, so none needs to know of another. A request with one blob has just a file.
 
 use super::store::Transaction;
 use crate::{
     Home, Result,
-    core::{Book, Draft, Entry, InputUse, key_tag},
+    core::{Book, Draft, Entry, InputUse, SpoolId},
     error::At,
-    transfers::packing,
+    transfers::packing::{self, Packed},
 };
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    BlobId, Hash, JobId, Rng,
-    blob::Shape,
-    job::{Blob, Payload},
-    limits::{MAX_INLINE_BYTES, MAX_LIFETIME_MS},
+    Address, BlobId, Hash, JobId, Rng,
+    blob::{Shape, runs},
+    job::Blob,
+    limits::MAX_LIFETIME_MS,
 };
-use sealrun_storage::os;
-use sealrun_transfer::piece_file::{Access, PieceFile};
+use sealrun_storage::{folder::RealFolder, os};
+use sealrun_transfer::{
+    piece_file::{Access, PieceFile},
+    segment::Sealer,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
@@ -25,86 +31,74 @@ use std::{
     time::Duration,
 };
 
-/// Spares give way to new inputs that would leave less than this of the disk.
-const SPARE_MARGIN_BYTES: u64 = 1 << 30;
-/// The extension of inputs that are still being sealed.
+/// The extension of a file that is locked while the spool of its name is being sealed.
 const SCRATCH: &str = "part";
 
 /// Sealed inputs, which are deleted unless a saved request claims them.
 pub struct Spool {
+    pub id: SpoolId,
     /// `None` once it is claimed.
     path: Option<PathBuf>,
-    /// Keeps other submissions from a file that is being sealed, or from a spare until the request
-    /// that reuses it is saved.
-    _lock: Option<File>,
-}
-
-/// The sealed inputs of a request that expired. The worker may still have part or all of them.
-pub struct Spare(Blob, Spool);
-
-impl Spool {
-    /// `None` if it is gone, or another submission has it.
-    fn take(path: PathBuf) -> Option<Self> {
-        // File servers lock only what is open for writing.
-        let lock = File::options().write(true).open(&path).ok()?;
-        os::try_lock(&lock).ok().map(|()| Self { path: Some(path), _lock: Some(lock) })
-    }
 }
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        if let Some(path) = &self.path {
-            let _ = fs::remove_file(path);
-        }
+        self.path.iter().for_each(|path| remove(path));
     }
+}
+
+pub fn file_of(home: &Home, spool: SpoolId, blob: BlobId) -> PathBuf {
+    let path = home.spool(spool);
+    if spool.0 == blob { path } else { path.join(blob.to_string()) }
+}
+
+pub fn remove(path: &Path) {
+    let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
 }
 
 pub fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<Spool>) {
     let core = &transaction.state().core;
-    let requests = jobs.iter().filter_map(|job| core.book().job(*job)?.request.as_ref());
-    let claimed: BTreeSet<_> =
-        requests.filter_map(|(request, _)| Some(request.inputs.as_ref()?.blob()?.id)).collect();
-    let is_claimed = |path: &mut PathBuf| {
-        let id = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-        id.is_some_and(|id: BlobId| claimed.contains(&id))
-    };
-    spools.iter_mut().for_each(|spool| drop(spool.path.take_if(is_claimed)));
+    let claimed = BTreeSet::from_iter(jobs.iter().filter_map(|job| core.book().job(*job)?.spool()));
+    spools.iter_mut().filter(|it| claimed.contains(&it.id)).for_each(|it| it.path = None);
 }
 
 /// The inputs that requests with the draft's key or intent have yet to send.
-pub fn awaited(transaction: &mut Transaction, draft: &Draft) -> Result<Vec<Blob>> {
+pub fn awaited(transaction: &mut Transaction, draft: &Draft) -> Result<Vec<(SpoolId, Blob)>> {
     draft.tags().try_for_each(|tag| transaction.recall_tagged(tag))?;
     let state = transaction.state();
     let book = state.core.book();
     let keyed = draft.key.iter().flat_map(|key| book.keyed(draft.worker, key));
     let jobs = keyed.chain(draft.intent.into_iter().flat_map(|intent| book.tagged(intent)));
-    let inputs = jobs.filter_map(|(_, it)| it.inputs());
-    Ok(inputs.filter(|it| it.1 == InputUse::Needed).map(|(blob, _)| blob.clone()).collect())
+    let inputs = jobs.filter_map(|(_, it)| it.spool().zip(it.inputs()));
+    let needed = inputs.filter(|(_, (_, fate))| *fate == InputUse::Needed);
+    Ok(needed
+        .flat_map(|(spool, (all, _))| all.blobs().into_iter().map(move |it| (spool, it)))
+        .collect())
 }
 
 /// Whether sealed inputs are gone or damaged. It reads them all, so the outbox should not be held.
-pub fn is_unusable(home: &Home, blob: &Blob) -> bool {
-    let file = match PieceFile::open(&home.spool(blob.id), blob.id) {
+pub fn is_unusable(home: &Home, spool: SpoolId, blob: &Blob) -> bool {
+    let file = match PieceFile::open(&file_of(home, spool, blob.id), blob.id) {
         Ok(file) => file,
         Err(error) => return error.kind() == ErrorKind::NotFound,
     };
     let is_bad = |run: Range<u32>| {
         !file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
     };
-    Shape::of(blob).is_ok_and(|it| (0..it.chunks()).map(|chunk| it.pieces_of(chunk)).any(is_bad))
+    runs(0..Shape { len: blob.len }.pieces()).any(is_bad)
 }
 
 /// Lets the draft take over from requests with its key whose inputs can no longer be sent.
 pub fn note_losses(
     transaction: &mut Transaction,
     draft: &Draft,
-    unusable: &[BlobId],
+    unusable: &[SpoolId],
 ) -> Result<()> {
     let Some(key) = &draft.key else { return Ok(()) };
     transaction.recall_key(draft.worker, key)?;
     let core = &mut transaction.state().core;
-    let is_lost = |(_, entry): &(JobId, &Entry)| match entry.inputs() {
-        Some((blob, InputUse::Needed)) => unusable.contains(&blob.id),
+    let is_lost = |(_, entry): &(JobId, &Entry)| match entry.inputs().zip(entry.spool()) {
+        Some(((_, InputUse::Needed), spool)) => unusable.contains(&spool),
         _ => false,
     };
     let lost = Vec::from_iter(core.book().keyed(draft.worker, key).filter(is_lost).map(|it| it.0));
@@ -112,91 +106,47 @@ pub fn note_losses(
     Ok(())
 }
 
-/// What an earlier try at the same job left. If room for `bytes` is short, other spares are deleted.
-pub fn take_spare(
-    transaction: &mut Transaction,
-    home: &Home,
-    draft: &Draft,
-    bytes: u64,
-) -> Result<Option<Spare>> {
-    let tag = draft.key.as_ref().map(|key| key_tag(draft.worker, key));
-    tag.into_iter().try_for_each(|tag| transaction.recall_tagged(tag))?;
-    let state = transaction.state();
-    let book = state.core.book();
-    let is_same_job = |(_, entry): &(JobId, &Entry)| {
-        entry.request.as_ref().is_some_and(|(earlier, _)| {
-            (earlier.worker, &earlier.key) == (draft.worker, &draft.key)
-                && (tag.is_some()
-                    || (&earlier.action, &earlier.params) == (&draft.action, &draft.params))
-        })
-    };
-    let known = tag.map_or_else(|| book.jobs(), |tag| book.tagged(tag).collect());
-    let own = spares(home, known.into_iter().filter(is_same_job)).next();
-    let is_short = || {
-        sealrun_storage::free_bytes(home.dir()).is_ok_and(|free| free < bytes + SPARE_MARGIN_BYTES)
-    };
-    if own.is_none() && is_short() {
-        let mut others = spares(home, book.jobs().into_iter());
-        while let Some(spare) = is_short().then(|| others.next()).flatten() {
-            drop(spare);
-        }
+pub fn pack(home: &Home, worker: Address, inputs: &Inputs) -> Result<(Packed, Option<Spool>)> {
+    if let Some(packed) = packing::inline(inputs)? {
+        return Ok((packed, None));
     }
-    Ok(own)
-}
-
-/// Locks, one at a time, the spools that only expired requests among these jobs name. Requests that
-/// share a spool also share their key, or else their work.
-fn spares<'a>(
-    home: &'a Home,
-    jobs: impl Iterator<Item = (JobId, &'a Entry)>,
-) -> impl Iterator<Item = Spare> {
-    let mut unused = BTreeMap::new();
-    for (_, entry) in jobs {
-        let Some((blob, fate)) = entry.inputs() else { continue };
-        unused.entry(blob.id).or_insert(Some(blob)).take_if(|_| fate != InputUse::Spare);
-    }
-    let take = |blob: &Blob| Some(Spare(blob.clone(), Spool::take(home.spool(blob.id))?));
-    unused.into_values().flatten().filter_map(take)
-}
-
-/// A spare is used as it is or deleted, so its key never seals anything else.
-pub fn pack(
-    home: &Home,
-    inputs: &Inputs,
-    spare: Option<Spare>,
-) -> Result<(Payload, Option<Spool>)> {
-    if let Some(Spare(blob, spool)) = spare
-        && packing::are_in(inputs, &blob, &home.spool(blob.id))?
-    {
-        return Ok((Payload::Blob(blob), Some(spool)));
-    }
-    let dir = home.spool_dir();
+    let (dir, id) = (home.spool_dir(), SpoolId(BlobId(Rng::system().bytes())));
     sealrun_storage::create_private_dir(&dir).at(&dir)?;
-    let scratch = home.spool(BlobId(Rng::system().bytes())).with_extension(SCRATCH);
-    if inputs.bytes()? <= MAX_INLINE_BYTES as u64 {
-        return Ok((packing::pack(inputs, &scratch)?, None));
-    }
-    sweep_scratch(&dir);
+    let (others, path) = (sweep_scratch(&dir), home.spool(id));
+    let scratch = path.with_extension(SCRATCH);
+    let _marker = Spool { id, path: Some(scratch.clone()) };
     let lock = File::create_new(&scratch).at(&scratch)?;
     // Where files cannot be locked, none is swept either.
     let _ = os::try_lock(&lock);
-    let _scratch = Spool { path: Some(scratch.clone()), _lock: Some(lock) };
-    let payload = packing::pack(inputs, &scratch)?;
-    let path = home.spool(payload.blob().expect("it is too large to be inline").id);
-    os::rename(&scratch, &path).at(&path)?;
-    let spool = Spool { path: Some(path), _lock: None };
+    lock.set_len(1).at(&scratch)?;
+    let spool = Spool { id, path: Some(path.clone()) };
+    fs::create_dir(&path).at(&path)?;
+    let sealer = Sealer::for_inputs(&home.identity(), worker);
+    let packed = packing::seal(inputs, &sealer, &*RealFolder::at(path), &others)?;
+    // If it stayed, the next sweep would delete the inputs of a saved request.
+    fs::remove_file(&scratch).at(&scratch)?;
     sealrun_storage::sync_dir(&dir).at(&dir)?;
-    Ok((payload, Some(spool)))
+    Ok((packed, Some(spool)))
 }
 
-/// Deletes what was being sealed when its process ended. A new file may not be locked yet.
-fn sweep_scratch(dir: &Path) {
+/// Deletes what was being sealed when its process ended, and returns the spools that are complete.
+fn sweep_scratch(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
-    for path in paths.filter(|path| path.extension().is_some_and(|end| end == SCRATCH)) {
-        if path.metadata().is_ok_and(|file| file.len() > 0) {
-            drop(Spool::take(path));
+    let (scratch, mut spools): (Vec<_>, Vec<_>) =
+        paths.partition(|it| it.extension().is_some_and(|end| end == SCRATCH));
+    spools.retain(|path| !scratch.contains(&path.with_extension(SCRATCH)));
+    // An empty file may not be locked yet.
+    for path in scratch.iter().filter(|path| path.metadata().is_ok_and(|file| file.len() > 0)) {
+        // File servers lock only what is open for writing. A spool's maker deletes it, and then unlocks it.
+        if let Ok(lock) = File::options().write(true).open(path)
+            && os::try_lock(&lock).is_ok()
+            && path.exists()
+        {
+            remove(&path.with_extension(""));
+            remove(path);
         }
     }
+    spools
 }
 
 /// Deletes inputs that their worker has no more use for, which a synchroniser may have brought back.
@@ -208,25 +158,25 @@ pub fn sweep_done(home: &Home, transaction: &mut Transaction) {
         return;
     }
     let mut is_done = BTreeMap::new();
-    for (blob, fate) in transaction.state().core.book().jobs().iter().filter_map(|it| it.1.inputs())
-    {
-        *is_done.entry(blob.id).or_insert(true) &= fate == InputUse::Done;
+    for (_, entry) in transaction.state().core.book().jobs() {
+        let Some((spool, (_, fate))) = entry.spool().zip(entry.inputs()) else { continue };
+        *is_done.entry(spool.0).or_insert(true) &= fate == InputUse::Done;
     }
     for blob in files.into_iter().filter(|blob| is_done.get(blob) == Some(&true)) {
-        let _ = fs::remove_file(home.spool(blob));
+        remove(&home.spool(SpoolId(blob)));
     }
 }
 
 /// Deletes inputs that were left by a crash, once no request can still want them.
 pub fn sweep(home: &Home, book: &Book) {
-    let inputs = book.jobs().into_iter().filter_map(|(_, entry)| entry.inputs());
-    let needed = inputs.filter(|(_, fate)| *fate == InputUse::Needed);
-    let needed = BTreeSet::from_iter(needed.map(|(blob, _)| home.spool(blob.id)));
+    let is_needed = |entry: &&Entry| matches!(entry.inputs(), Some((_, InputUse::Needed)));
+    let needed = book.jobs().into_iter().map(|(_, entry)| entry).filter(is_needed);
+    let needed = BTreeSet::from_iter(needed.filter_map(|entry| Some(home.spool(entry.spool()?))));
     let too_old = Duration::from_millis(2 * MAX_LIFETIME_MS);
     for file in fs::read_dir(home.spool_dir()).into_iter().flatten().flatten() {
         let age = file.metadata().and_then(|facts| facts.modified()).map(|at| at.elapsed());
         if matches!(age, Ok(Ok(age)) if age > too_old) && !needed.contains(&file.path()) {
-            let _ = fs::remove_file(file.path());
+            remove(&file.path());
         }
     }
 }

@@ -10,31 +10,28 @@ use super::{
 use crate::{
     Error, Result,
     core::{Draft, Spread},
-    transfers::packing,
+    transfers::packing::Packed,
 };
 use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    Address, BlobId, Hash, JobId,
-    job::{Action, Blob, Params, Payload},
+    Address, Hash, JobId,
+    job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
+    param,
     row::Row,
-    source::Source,
+    source::{self, MAX_SOURCES, Source},
 };
 use sealrun_storage::on_thread;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 use tokio::sync::oneshot;
 
 /// Sealing a medium input is mostly waiting for syncs, which the disk can share.
 const DRAFTS_AT_ONCE: usize = 4;
-
-/// Inputs, their [`Draft::plain_inputs`], and the file that was sealed or taken over for them.
-type Packed = (Payload, Option<[Hash; 2]>, Option<Spool>);
 
 /// A job to submit.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +40,7 @@ pub struct Spec {
     pub worker: String,
     pub task: String,
     /// The value of a `file` parameter is the path of a local file or folder, which is sent along,
-    /// or a [`FileUrl`].
+    /// or a [`FileUrl`]. Several are given as a [`param::list`].
     pub params: Params,
     /// What such paths are relative to, in place of the current folder.
     pub dir: Option<PathBuf>,
@@ -53,6 +50,8 @@ pub struct Spec {
     pub key: Option<String>,
     /// Who else may read the job. `None` leaves that to the task.
     pub readers: Option<Vec<crate::Reader>>,
+    /// A repeat leaves the job with the one that it has.
+    pub priority: crate::Priority,
     /// For how long the worker may accept the request. An hour by default.
     pub ttl: Option<Duration>,
     /// The caller goes on to [`Client::leave`] it, so that it runs with no client, and `ttl` is 7 days
@@ -61,6 +60,8 @@ pub struct Spec {
     pub leave: bool,
     /// A second run is meant, although an identical request without a key is still open.
     pub again: bool,
+    /// Asks for the key of a job that never started, or that is no reagent and did not succeed.
+    pub replace: Option<super::Replace>,
     /// A name that only this home knows, for resuming a batch without keys. Submitting it again
     /// leads to the same job, unless that was refused.
     pub intent: Option<[u8; 32]>,
@@ -144,6 +145,7 @@ impl Client {
         self.rehearse_as_given(specs.clone()).await?;
         let mut jobs = vec![JobId::default(); specs.len()];
         let mut sent = BTreeSet::new();
+        let are_named = BTreeSet::from_iter(sources.iter().flatten().map(|it| it.1));
         for wave in waves(sources.iter())? {
             let named = |&index: &usize| {
                 let mut spec = specs[index].clone();
@@ -161,6 +163,10 @@ impl Client {
                     sent => Error::PartlySent { sent, cause: error.into() },
                 }
             })?;
+            // A request that is left can be named. If that fails, its takers say so.
+            let named =
+                wave.iter().zip(&ids).filter(|it| specs[*it.0].leave && are_named.contains(it.0));
+            join_all(Vec::from_iter(named.map(|(_, &id)| self.leave(id)))).await;
             sent.extend(&wave);
             wave.into_iter().zip(ids).for_each(|(index, id)| jobs[index] = id);
         }
@@ -173,13 +179,21 @@ impl Client {
         workers: &BTreeMap<String, Address>,
     ) -> Result<Vec<JobId>> {
         let (mut drafts, mut spools) = (Vec::with_capacity(specs.len()), Vec::new());
+        let mut replaced = self.choose_replaced(&specs, workers).await?;
         let draft = |spec: Spec| self.draft(workers[&spec.worker], spec);
         let mut drafted = stream::iter(specs).map(draft).buffered(DRAFTS_AT_ONCE);
         while let Some(next) = drafted.next().await {
-            let (draft, spool) = next.map_err(Error::at_index(drafts.len()))?;
+            let (mut draft, spool) = next.map_err(Error::at_index(drafts.len()))?;
+            if let Some(choice) = replaced.remove(&drafts.len()) {
+                draft.replaces = self.replaced_by(&draft, choice).await?;
+            }
+            let own = draft.worker;
+            self.state().core.authorise(&mut draft, |lender| lender != own);
             drafts.push(draft);
             spools.extend(spool);
         }
+        self.note_returns(&mut drafts).await?;
+        self.clear_moves(&drafts, true).await?;
         let keyed = Vec::from_iter(drafts.iter().map(|draft| draft.key.is_some()));
         let jobs = self.save_drafts(drafts, spools).await?;
         self.release_repeats(jobs.iter().zip(keyed).filter_map(|(job, is)| is.then_some(*job)))
@@ -235,8 +249,14 @@ impl Client {
         waves(sources.iter())?;
         let (mut drafts, mut found) = (Vec::new(), Vec::new());
         for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
-            let Outline { draft, files, urls, out } =
+            // Without the outcome that it replaces, a left job would find its key taken.
+            let spec = Spec { leave: spec.leave && spec.replace.is_none(), ..spec };
+            let Outline { mut draft, files, urls, out } =
                 self.outline(workers[&spec.worker], spec).map_err(Error::at_index(index))?;
+            // A long list of sources takes far less room in its request.
+            let is_further = |it: &String| param::name_of(it) != it && !it.ends_with(".0000");
+            draft.params.retain(|it, _| !(is_further(it) && urls.contains_key(it)));
+            draft.files.retain(|it| draft.params.contains_key(it));
             let mut bytes = 0;
             if !files.is_empty() {
                 (_, bytes) = self.scan(files, out).await.map_err(Error::at_index(index))?;
@@ -248,25 +268,8 @@ impl Client {
             let again = draft.again || lacks_inputs && draft.key.is_none();
             drafts.push(Draft { again, leave: draft.leave && !lacks_inputs, ..draft });
         }
+        self.clear_moves(&drafts, false).await?;
         self.transact(move |transaction| transaction.plan(drafts).map(|_| found)).await
-    }
-
-    /// Cancels a job, given as for [`Client::resolve`]. Returns once the cancel is durable.
-    ///
-    /// Wait for the returned job to learn whether it had started. Cancelling `WORKER/KEY` before any
-    /// request has that key spends it, so that none ever runs.
-    pub async fn cancel(&self, reference: &str) -> Result<JobId> {
-        let Some((worker, key)) = reference.split_once('/') else {
-            let job = self.resolve(reference).await?;
-            self.refuse_colleagues(job).await?;
-            self.link();
-            return self.transact(move |transaction| transaction.cancel(job)).await;
-        };
-        let (worker, key) = (self.find_worker(worker).await?, key.to_string());
-        self.freshen(worker, &[]).await?;
-        let spent_by = self.job_to_cancel(worker, &key).await?;
-        self.link();
-        self.transact(move |transaction| transaction.cancel_key(worker, key, spent_by)).await
     }
 
     /// Finds each worker, and refreshes the cards side by side.
@@ -324,8 +327,8 @@ impl Client {
         let (mut contents, mut spool) = ([Hash::default(); 2], None);
         if let Some(first) = files.values().next().cloned() {
             let (inputs, bytes) = self.scan(files, out).await?;
-            let (payload, plain, sealed) = self.pack(&draft, inputs.into(), bytes).await?;
-            draft.borrows_inputs = payload.blob().is_some() && sealed.is_none();
+            let (Packed { payload, plain }, sealed) = self.pack(&draft, inputs, bytes).await?;
+            draft.spool = sealed.as_ref().map(|spool| spool.id);
             contents = plain.unwrap_or([payload.content(); 2]);
             if expected.is_some_and(|it| it != contents[0]) {
                 return Err(sealrun_archive::Error::Changed(first).into());
@@ -335,63 +338,33 @@ impl Client {
         if let Some(name) = draft.intent {
             let intent =
                 if expected.is_some() { name } else { self.intent(name, contents).await? };
+            draft.intent = Some(intent);
+        }
+        self.keep_earlier_names(&mut draft).await?;
+        if let Some(intent) = draft.intent {
             draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
         Ok((draft, spool))
     }
 
-    async fn pack(&self, draft: &Draft, inputs: Arc<Inputs>, bytes: u64) -> Result<Packed> {
-        let mut spare = None;
-        if bytes > MAX_INLINE_BYTES as u64 {
-            self.expect_transfer();
-            let own = draft.clone();
-            let awaited = self.look(move |transaction| spool::awaited(transaction, &own)).await?;
-            let unusable = self.unusable_inputs(awaited.clone()).await;
-            let (home, own) = (self.home().clone(), draft.clone());
-            let lost = unusable.clone();
-            let earlier = self.transact(move |transaction| {
-                spool::note_losses(transaction, &own, &lost)?;
-                spool::take_spare(transaction, &home, &own, bytes)
-            });
-            spare = earlier.await?;
-            for blob in awaited.into_iter().filter(|it| !unusable.contains(&it.id)) {
-                if let Some(packed) = self.borrow(draft, inputs.clone(), blob).await? {
-                    return Ok(packed);
-                }
-            }
-        }
-        let home = self.home().clone();
-        on_thread(move || {
-            let (payload, spool) = spool::pack(&home, &inputs, spare)?;
-            let plain = packing::plain(&inputs, &payload)?;
-            Ok((payload, plain, spool))
-        })
-        .await
-    }
-
-    /// A draft that only repeats a pending request needs no sealed copy of its own, and the home may
-    /// have no room for one.
-    async fn borrow(
+    async fn pack(
         &self,
         draft: &Draft,
-        inputs: Arc<Inputs>,
-        blob: Blob,
-    ) -> Result<Option<Packed>> {
-        let compared = on_thread(move || {
-            let payload = packing::are_all_of(&inputs, &blob)?.then_some(Payload::Blob(blob));
-            payload.map(|it| Ok::<_, Error>((packing::plain(&inputs, &it)?, it))).transpose()
-        });
-        let Some((plain_inputs, payload)) = compared.await? else { return Ok(None) };
-        let inputs = Some(payload.clone());
-        let trial = Draft { inputs, plain_inputs, borrows_inputs: true, ..draft.clone() };
-        let is_repeat = self.transact(move |it| Ok(it.plan(vec![trial]).is_ok())).await?;
-        Ok(is_repeat.then_some((payload, plain_inputs, None)))
-    }
-
-    async fn unusable_inputs(&self, blobs: Vec<Blob>) -> Vec<BlobId> {
-        let home = self.home().clone();
-        let unusable = blobs.into_iter().filter(move |blob| spool::is_unusable(&home, blob));
-        on_thread(|| unusable.map(|blob| blob.id).collect()).await
+        inputs: Inputs,
+        bytes: u64,
+    ) -> Result<(Packed, Option<Spool>)> {
+        if bytes > MAX_INLINE_BYTES as u64 {
+            self.expect_transfer();
+            let (home, own) = (self.home().clone(), draft.clone());
+            let awaited = self.look(move |transaction| spool::awaited(transaction, &own)).await?;
+            let unusable =
+                awaited.into_iter().filter(move |(id, blob)| spool::is_unusable(&home, *id, blob));
+            let (lost, own) =
+                (on_thread(|| Vec::from_iter(unusable.map(|it| it.0))).await, draft.clone());
+            self.transact(move |transaction| spool::note_losses(transaction, &own, &lost)).await?;
+        }
+        let (home, worker) = (self.home().clone(), draft.worker);
+        on_thread(move || spool::pack(&home, worker, &inputs)).await
     }
 
     pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {
@@ -404,7 +377,10 @@ impl Client {
             params.extend(whole.map(|whole| (name, whole.to_owned())));
         }
         let former = self.state().core.former_files(worker, &task, key.as_deref());
-        for name in [of_kind("file"), former].concat() {
+        self.check_lists(worker, &task, &params)?;
+        let names = [of_kind("file"), former].concat();
+        let items = names.iter().flat_map(|name| param::items(&params, name));
+        for name in BTreeSet::from_iter(items.map(|it| it.0.clone())) {
             // An empty value leaves a parameter out.
             let Some(value) = params.get_mut(&name).filter(|value| !value.is_empty()) else {
                 continue;
@@ -426,6 +402,7 @@ impl Client {
             files: files.keys().chain(urls.keys()).cloned().collect(),
             key,
             readers,
+            priority: spec.priority,
             lifetime_ms,
             again,
             leave,
@@ -450,19 +427,37 @@ impl Client {
                 |path: &Path| super::input_folders::refuse_home(path, shared.home.dir());
             files.values().try_for_each(|path| refuse_home(path))?;
             let inputs = Inputs::scan(files)?;
-            inputs.links().try_for_each(refuse_home)?;
+            inputs.links().try_for_each(|link| refuse_home(&link))?;
             if let Some(out) = out {
-                inputs.links().try_for_each(|link| shared.input_folders.add(link, &out))?;
+                inputs.links().try_for_each(|link| shared.input_folders.add(&link, &out))?;
             }
             Ok(inputs.bytes().map(|bytes| (inputs, bytes))?)
         })
         .await
     }
 
+    fn check_lists(&self, worker: Address, task: &str, params: &Params) -> Result<()> {
+        let state = self.state();
+        let task = state.core.book().worker(worker).and_then(|it| it.task(task));
+        for info in task.iter().flat_map(|it| &it.params) {
+            if param::items(params, &info.name).nth(1).is_none() {
+                continue;
+            } else if info.many.is_none() {
+                return Err(Error::GivenTwice(info.name.clone()));
+            } else if params.contains_key(&format!("{}.{MAX_SOURCES}", info.name)) {
+                return Err(Error::TooManyFiles);
+            }
+        }
+        Ok(())
+    }
+
     /// A source's key leads to another job once the lab has freed it, and that is other work too. The
     /// intent alone stands for the sources that it was first submitted with.
-    async fn intent_for_sources(&self, intent: Hash, draft: &Draft) -> Result<Hash> {
-        let jobs = |sources: &[Source]| BTreeSet::from_iter(sources.iter().map(|it| it.job.0));
+    pub(super) async fn intent_for_sources(&self, intent: Hash, draft: &Draft) -> Result<Hash> {
+        let jobs = |sources: &[Source]| {
+            let named = if source::are_many(sources) { JobId::short } else { |job| job };
+            BTreeSet::from_iter(sources.iter().map(|it| named(it.job).0))
+        };
         let Some(own) = draft.sources.as_deref().map(jobs) else { return Ok(intent) };
         let ids = Vec::from_iter(own.iter().copied()).concat();
         let other = Hash::labelled("sealrun/1/client/intent/sources", &[&intent.0, &ids]);

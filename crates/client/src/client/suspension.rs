@@ -7,7 +7,7 @@ use sealrun_protocol::{
     Address, JobId, codec,
     job::Request,
     message::{ClientMessage, WorkerMessage},
-    source::{Permit, Source},
+    source::{self, Permit, Source, Terms},
 };
 
 impl Client {
@@ -48,11 +48,11 @@ impl Client {
             _ => None,
         };
         let sources = request.and_then(|it| it.sources).unwrap_or_default();
-        let permit = |it: &Source| match self.grant(it.worker) {
-            Some(_) => self.permit(it.terms(worker)),
+        let permit = |it: &[Source]| match self.grant(it[0].worker) {
+            Some(_) => self.state().core.permit(it, worker, 0),
             // That worker may not know this key yet, and never refuses a permit from the future.
-            None => Permit::new(&self.home().identity(), it.terms(worker), u64::MAX),
+            None => Permit::new(&self.home().identity(), Terms::of(it, worker), u64::MAX),
         };
-        Ok(sources.iter().filter(|it| it.permit.is_some()).map(permit).collect())
+        Ok(source::groups(&sources).filter(|it| it[0].permit.is_some()).map(permit).collect())
     }
 }

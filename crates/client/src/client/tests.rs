@@ -36,10 +36,12 @@ impl Offline {
         let (keys, time_ms) = (worker().public().clone(), Now::system().wall_ms);
         let (epoch, mirrors, wants_keys) = Default::default();
         let card = Card {
+            load: None,
             epoch,
             time_ms,
             grant: Some(GrantId([1; 16])),
             mirrors,
+            takes_replacements: None,
             wants_keys,
             waiting: None,
             fleet: None,

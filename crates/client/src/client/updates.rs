@@ -37,6 +37,8 @@ pub(super) enum Goal {
     Receipt,
     /// The receipt, or else a majority of the mirrors. For a cancel, the end or that majority.
     HandedOver,
+    /// The end, or that a cancel has spared it.
+    Cancelled,
     /// The end, if something else sends the request.
     Observed,
     Outcome,
@@ -63,32 +65,6 @@ impl Client {
     /// is being cancelled, it waits until the job is over or the cancel is left.
     pub async fn leave(&self, id: JobId) -> Result<Job> {
         self.reach(id, Goal::HandedOver).await
-    }
-
-    /// Waits after a [`Client::cancel`]: until the job is over or, with `leave` or for a job that was
-    /// left, until the mirrors of a worker that is off have the cancel.
-    pub async fn cancelled(&self, id: JobId, leave: bool) -> Result<Job> {
-        let cancelled = self.with_jobs(vec![id], move |state| {
-            let book = state.core.book();
-            // A cancel by key is a request of its own, and one by ID may have taken twins along.
-            let mut jobs = book.answering(id).map_or(Vec::new(), |(job, entry)| match &entry.key {
-                Some(key) => book.keyed(entry.worker, key).collect(),
-                None => vec![(job, entry)],
-            });
-            jobs.retain(|(_, entry)| entry.is_open());
-            let was_left = jobs.iter().any(|(_, entry)| entry.left);
-            (was_left, Vec::from_iter(jobs.into_iter().filter(|it| it.1.cancel).map(|it| it.0)))
-        });
-        let (was_left, jobs) = cancelled.await?;
-        if leave || was_left {
-            let mut left = self.leave_many(&jobs).await?;
-            while left.next().await.transpose()?.is_some() {}
-            let job = self.leave(id).await?;
-            if !job.state.is_over() {
-                return Ok(job);
-            }
-        }
-        self.wait(id).await
     }
 
     /// Gives each job once, as [`Client::leave`] would. An error is about one job: see [`Error::job`].
@@ -274,6 +250,7 @@ impl Updates {
             || match self.goal {
                 Goal::Receipt => entry.receipt.is_some(),
                 Goal::HandedOver => entry.is_handed_over(),
+                Goal::Cancelled => !entry.cancel,
                 Goal::Reply => JobState::of(entry) != JobState::Pending || entry.is_held_up(),
                 Goal::Changes | Goal::Observed | Goal::Outcome | Goal::Described => false,
             };
@@ -302,7 +279,7 @@ impl Updates {
         }
         let job = state.view(id)?;
         let is_unlisted =
-            entry.blob().is_some() || entry.abridged().is_some() && job.lacks_listing();
+            entry.large_result().is_some() || entry.abridged().is_some() && job.lacks_listing();
         drop(state);
         if !is_done && !job.contradiction {
             return Some(Ok(job));
@@ -323,7 +300,7 @@ impl Updates {
         let listing = async move {
             client.restore_text(&mut job).await;
             client.describe_result(&mut job).await;
-            (job.request, client.look_elsewhere(job).await)
+            (job.request, client.look_for_heir(job).await)
         };
         self.listings.spawn_on(listing, &self.client.0.runtime);
     }

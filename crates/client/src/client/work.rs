@@ -208,7 +208,7 @@ impl Transaction<'_> {
 /// Rows may be sent in turn if they have uploads or sources. Those that chance to be saved together are
 /// no sheet of their own, and taking them for one would hide that `--again` has replaced them.
 fn is_sent_alone(request: &Request) -> bool {
-    matches!(request.inputs, Some(Payload::Blob(_))) || request.sources.is_some()
+    request.inputs.as_ref().is_some_and(|it| !it.is_inline()) || request.sources.is_some()
 }
 
 fn past_row(

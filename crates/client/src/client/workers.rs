@@ -32,6 +32,8 @@ pub struct Worker {
     pub online: bool,
     /// What its jobs are waiting for, if it is online and that is anything but a slot.
     pub waiting: Option<String>,
+    /// If it is online.
+    pub load: Option<crate::Load>,
     pub last_seen: Option<Time>,
     /// How far its clock is ahead of this machine's.
     pub clock_offset_ms: Option<i64>,
@@ -371,6 +373,7 @@ impl Client {
             allowed: card.is_some_and(|card| card.grant.is_some()),
             online,
             waiting: state.core.waiting(address).filter(|_| online).map(Into::into),
+            load: state.core.load(address).filter(|_| online),
             last_seen: card.and(pinned).map(|pinned| Time(pinned.seen_ms)),
             clock_offset_ms: pinned.and_then(|pinned| pinned.clock_offset_ms()),
             tasks: pinned.map(|pinned| pinned.tasks.clone()).unwrap_or_default(),

@@ -5,7 +5,9 @@ use super::{
     record::{filing_tags, likeness_tag, stem_tag, work_tag},
 };
 use sealrun_protocol::{
-    Address, Hash, JobId, PublicKeys, codec,
+    Address, Hash, JobId, PublicKeys,
+    cancel_set::Reach,
+    codec,
     job::{KeyScope, Payload, Request, Statement, Verdict},
     job_key::{Case, alike, form},
     limits::RETENTION_MS,
@@ -319,7 +321,9 @@ impl Book {
     /// It keeps a keyed one until it is collected.
     pub fn unfetched_until(&self, entry: &Entry) -> Option<u64> {
         let is_gone = entry.deleted || entry.dropped.is_some();
-        entry.blob().filter(|_| entry.key.is_none() && !entry.saved && !entry.shown && !is_gone)?;
+        entry
+            .large_result()
+            .filter(|_| entry.key.is_none() && !entry.saved && !entry.shown && !is_gone)?;
         Some(self.signed_ms(entry, entry.last_word.as_ref()?).saturating_add(RETENTION_MS))
     }
 
@@ -366,8 +370,9 @@ impl Book {
 
     fn note_alias(&mut self, job: JobId) {
         if let Some((entry, first)) = self.job(job).and_then(|it| Some((it, it.alias()?))) {
-            let (worker, key, cancel) = (entry.worker, entry.key.clone(), entry.cancel);
-            self.entry(first, worker, key).cancel |= cancel;
+            let (worker, key, cancels) = (entry.worker, entry.key.clone(), entry.cancels);
+            self.entry(first, worker, key);
+            self.set(first, |entry| entry.cancels.inherit(cancels));
             self.aliases.insert((first, job));
         }
     }
@@ -396,8 +401,12 @@ impl Book {
                 self.set(job, |entry| entry.saved_on = Some((day, digest)))
             }
             Fact::Cancel => {
-                let first = self.job(job).and_then(Entry::alias);
-                first.into_iter().chain([job]).for_each(|job| self.set(job, |e| e.cancel = true));
+                self.set(job, |entry| entry.cancels.alone = true);
+                self.note_alias(job);
+            }
+            Fact::CancelInSet(reach) => {
+                self.set(job, |it| it.cancels.in_set = it.cancels.in_set.max(Some(reach)));
+                self.note_alias(job);
             }
             Fact::Running => self.set(job, |entry| entry.running = true),
             Fact::Shown => self.set(job, |entry| entry.shown = true),
@@ -405,7 +414,10 @@ impl Book {
             Fact::Reported => self.set(job, |entry| entry.reported = true),
             Fact::Deleted => self.set(job, |entry| entry.deleted = true),
             Fact::Left => self.set(job, |entry| entry.left = true),
-            Fact::CancelLeft => self.set(job, |entry| entry.cancel_left = true),
+            Fact::CancelLeft => self.set(job, |entry| entry.cancels.left = Some(Reach::Running)),
+            Fact::QueuedCancelLeft => {
+                self.set(job, |it| _ = it.cancels.left.get_or_insert(Reach::Queued))
+            }
             Fact::Repeats(first) => {
                 self.set(job, |entry| entry.repeats = Some(first));
                 self.note_alias(job);
@@ -433,6 +445,7 @@ impl Book {
     fn set(&mut self, job: JobId, change: impl FnOnce(&mut Entry)) {
         if let Some(entry) = self.job_mut(job) {
             change(entry);
+            entry.update_cancel();
         }
     }
 

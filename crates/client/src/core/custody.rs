@@ -5,8 +5,8 @@
 
 use super::{Core, Entry, Fact, MAX_HELD_BYTES, Record};
 use sealrun_protocol::{
-    Hash, JobId,
-    job::{Blob, Reason, Verdict},
+    BlobId, Hash, JobId,
+    job::{Payload, Request, Verdict},
 };
 
 /// How the user was given a job's whole result.
@@ -18,13 +18,25 @@ pub enum Handed {
     Saved,
 }
 
+/// Where a home keeps one request's sealed inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SpoolId(pub BlobId);
+
+impl SpoolId {
+    /// Several requests may have the same tree, so its spool goes by the nonce.
+    pub fn of(request: &Request) -> Option<Self> {
+        Some(Self(match request.inputs.as_ref().filter(|it| !it.is_inline())? {
+            Payload::Blob(blob) => blob.id,
+            _ => BlobId(request.nonce),
+        }))
+    }
+}
+
 /// What a request's sealed inputs are still good for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InputUse {
     /// The worker may yet accept the request.
     Needed,
-    /// It expired, and a repeated command goes on from what was uploaded.
-    Spare,
     Done,
 }
 
@@ -34,7 +46,7 @@ impl Core {
         let entry = self.book.job(job).filter(|entry| entry.has_ended() && !entry.saved)?;
         let fact = match how {
             Handed::Saved => Fact::Saved,
-            Handed::Shown if entry.blob().is_none() && !entry.shown => Fact::Shown,
+            Handed::Shown if entry.large_result().is_none() && !entry.shown => Fact::Shown,
             Handed::Shown => return None,
         };
         Some(Record::Job(job, fact))
@@ -50,20 +62,20 @@ impl Entry {
 
     /// Whether the worker has yet to hear that the result was collected.
     pub fn is_unreported(&self) -> bool {
-        let is_collected = self.saved || (self.shown && self.blob().is_none());
+        let is_collected = self.saved || (self.shown && self.large_result().is_none());
         let is_kept = !self.deleted && self.dropped.is_none();
         is_collected && !self.reported && is_kept && self.is_awaited()
     }
 
     /// The large inputs of a request that was made here.
-    pub fn inputs(&self) -> Option<(&Blob, InputUse)> {
-        let blob = self.request.as_ref()?.0.inputs.as_ref()?.blob()?;
-        let fate = match self.verdict() {
-            Some(Verdict::Refused(Reason::Expired, _)) => InputUse::Spare,
-            _ if self.is_open() && self.receipt.is_none() => InputUse::Needed,
-            _ => InputUse::Done,
-        };
-        Some((blob, fate))
+    pub fn inputs(&self) -> Option<(&Payload, InputUse)> {
+        let inputs = self.request.as_ref()?.0.inputs.as_ref().filter(|it| !it.is_inline())?;
+        let is_needed = self.is_open() && self.receipt.is_none();
+        Some((inputs, if is_needed { InputUse::Needed } else { InputUse::Done }))
+    }
+
+    pub fn spool(&self) -> Option<SpoolId> {
+        SpoolId::of(&self.request.as_ref()?.0)
     }
 
     fn has_ended(&self) -> bool {
@@ -73,6 +85,6 @@ impl Entry {
     /// Whether it has an outcome whose collection is reported: a keyed one is kept until then, and the
     /// user is warned before a large one expires.
     fn is_awaited(&self) -> bool {
-        self.has_ended() && (self.key.is_some() || self.blob().is_some())
+        self.has_ended() && (self.key.is_some() || self.large_result().is_some())
     }
 }

@@ -1,6 +1,8 @@
 //! One job, as far as this client knows. Its state only moves forward.
 
-use super::{Abridged, Fact, Given, Held, NotLeft, Objection, Stored, left::Standing};
+use super::{
+    Abridged, Fact, Given, Held, NotLeft, Objection, Stored, cancels::Cancels, left::Standing,
+};
 use crate::Result;
 use sealrun_protocol::{
     Address, Hash, JobId, codec,
@@ -24,6 +26,8 @@ pub struct Entry {
     pub dropped: Option<Box<Said>>,
     /// A validly signed statement that cannot be true together with the others.
     pub contradiction: Option<Box<Held>>,
+    pub(super) cancels: Cancels,
+    /// Whether any of those still stands.
     pub cancel: bool,
     /// See [`Fact::Again`].
     pub again: bool,
@@ -60,6 +64,7 @@ pub struct Entry {
     /// Whether its receipt first came to this process. It is not saved.
     pub is_receipt_new: bool,
     pub hint: Option<Hint>,
+    pub announced: Option<Box<super::Announced>>,
     /// The worker's own words on what holds the job up. They last until the next hint.
     pub waiting: Option<Delay>,
     pub(super) intent: Option<Hash>,
@@ -126,10 +131,15 @@ impl Entry {
         }
     }
 
-    /// The large result, if that is what the job left.
-    pub fn blob(&self) -> Option<&Blob> {
+    /// Whether it is a request from here that the worker has yet to answer.
+    pub(crate) fn may_be_alias(&self) -> bool {
+        self.made_ms.is_some() && self.is_open() && self.receipt.is_none()
+    }
+
+    /// The result, unless it is inline.
+    pub fn large_result(&self) -> Option<&Payload> {
         match self.verdict() {
-            Some(Verdict::Ended(outcome)) => outcome.output.as_ref()?.blob(),
+            Some(Verdict::Ended(outcome)) => outcome.output.as_ref().filter(|it| !it.is_inline()),
             _ => None,
         }
     }
@@ -183,7 +193,7 @@ impl Entry {
 
     /// Whether its task needed a key, by its outcome or else by its request. The worker's tasks may
     /// have changed since.
-    pub(super) fn needed_key(&self) -> bool {
+    pub(crate) fn needed_key(&self) -> bool {
         let key_status = self.request.as_ref().and_then(|(request, _)| request.key_status);
         self.key_scope().map_or(key_status == Some(KeyStatus::Needed), |it| it == KeyScope::Worker)
     }
@@ -231,6 +241,7 @@ impl Entry {
             fit != Fit::Receipt || !matches!(hint, Hint::Queued(_) | Hint::Suspended)
         });
         self.waiting.take_if(|_| self.hint.is_none());
+        self.announced.take_if(|_| self.last_word.is_some());
     }
 
     pub(super) fn note_stored(&mut self, stored: &Arc<Stored>) {
@@ -252,8 +263,8 @@ impl Entry {
                 [found].into_iter().chain(signed.map(Fact::Body)).collect()
             }
         };
+        facts.extend(self.cancels.facts());
         let flags = [
-            (self.cancel, Fact::Cancel),
             (self.running, Fact::Running),
             (self.shown, Fact::Shown),
             (self.saved, Fact::Saved),
@@ -262,7 +273,6 @@ impl Entry {
             (self.replaced, Fact::Replaced),
             (self.left, Fact::Left),
             (self.again, Fact::Again),
-            (self.cancel_left, Fact::CancelLeft),
             (self.seen, Fact::Seen),
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));

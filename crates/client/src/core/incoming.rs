@@ -61,10 +61,14 @@ impl Core {
                     }
                 }
             }
+            WorkerMessage::Early(job, early) => self.handle_early(worker, job, *early),
             WorkerMessage::Rotated(..) => {}
             WorkerMessage::Keys(number, taken) => self.handle_keys((worker, number), taken, now),
+            WorkerMessage::Members(keys) => self.handle_members(worker, keys, now),
+            WorkerMessage::Lacking(job, blobs) => _ = self.handle_lacking(worker, job, &blobs, now),
             WorkerMessage::Loan(ticket, loan) => _ = self.handle_loan(worker, ticket, *loan),
             WorkerMessage::Missing(job) => self.handle_missing(worker, job),
+            WorkerMessage::CancelSet(part) => self.handle_cancel_set(worker, part),
             WorkerMessage::Progress(job, progress, preview) => {
                 self.handle_progress(worker, job, progress, preview)
             }
@@ -190,8 +194,8 @@ impl Core {
             return;
         }
         peer.card = Some((now.tick, newest.max(number)));
-        // It is true only for the moment, so it is not saved.
-        peer.waiting = card.waiting.take();
+        // They are true only for the moment, so they are not saved.
+        (peer.waiting, peer.load) = (card.waiting.take(), card.load.take());
         if card.wants_keys && !std::mem::replace(&mut peer.introduced, true) {
             peer.extras.push(ClientMessage::Introduce(self.identity.public().clone()));
         }
@@ -283,7 +287,7 @@ impl Core {
     }
 
     /// A worker is believed about its own jobs only.
-    fn entry(&mut self, worker: Address, job: JobId) -> Option<&mut Entry> {
+    pub(super) fn entry(&mut self, worker: Address, job: JobId) -> Option<&mut Entry> {
         self.book.job_mut(job).filter(|entry| entry.worker == worker)
     }
 
@@ -317,6 +321,8 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         (ClientMessage::Delete(job), WorkerMessage::Deleted(of) | WorkerMessage::Missing(of)) => {
             job == of
         }
+        (ClientMessage::CancelSet(part), WorkerMessage::CancelSet(id)) => part.id == *id,
+        (ClientMessage::Move(question), WorkerMessage::Move(of, _)) => question == of,
         (ClientMessage::Fleet(number, _), WorkerMessage::Fleet(of, _))
         | (ClientMessage::Keys(number, _), WorkerMessage::Keys(of, _))
         | (ClientMessage::Rows(number, _), WorkerMessage::Rows(of, _)) => number == of,
@@ -342,6 +348,9 @@ fn answers(reply: &WorkerMessage, question: &ClientMessage) -> bool {
         ) => job == missing,
         (ClientMessage::Submit(request), WorkerMessage::Invalid(job, _)) => {
             Request::id(request) == *job
+        }
+        (ClientMessage::EarlyFrom(job, first), WorkerMessage::Early(of, early)) => {
+            job == of && early.first <= *first
         }
         (ClientMessage::Log(job, stream, offset), WorkerMessage::Log(of, from, at, _)) => {
             (job, stream, offset) == (of, from, at)

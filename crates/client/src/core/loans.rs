@@ -5,17 +5,23 @@
 
 use super::{Core, Fact, Record};
 use sealrun_protocol::{
-    Address, JobId,
+    Address, Hash, JobId, Now,
     job::Statement,
     source::{Loan, Permit},
 };
 
 impl Core {
     /// Asks a pinned worker until [`Core::end_borrowing`]. Answers come from [`Core::poll_loan`].
-    pub fn borrow(&mut self, worker: Address, ticket: JobId, job: JobId, permit: Permit) {
+    pub fn borrow(
+        &mut self,
+        worker: Address,
+        ticket: JobId,
+        job: JobId,
+        (permit, path): (Permit, Vec<Hash>),
+    ) {
         self.book.apply(Record::Job(ticket, Fact::Found(worker, None)));
         if let Some(peer) = self.activate(worker) {
-            peer.permits.insert(ticket, (job, permit));
+            peer.permits.insert(ticket, (job, permit, path));
         }
         self.observe(ticket);
     }
@@ -26,6 +32,11 @@ impl Core {
         }
     }
 
+    /// Whether the worker is not connected, or has been silent for a while.
+    pub fn owes_an_answer(&self, worker: Address, now: Now) -> bool {
+        self.peers.get(&worker).is_some_and(|peer| peer.absent || peer.is_silent(now.tick))
+    }
+
     /// A ticket, and its answer. The statement is verified, and is about that job or its permit.
     pub fn poll_loan(&mut self) -> Option<(JobId, Statement, Loan)> {
         self.loans.pop_front()
@@ -33,9 +44,9 @@ impl Core {
 
     pub(super) fn handle_loan(&mut self, worker: Address, ticket: JobId, loan: Loan) -> Option<()> {
         let peer = self.peers.get_mut(&worker)?;
-        let (job, permit) = peer.permits.get(&ticket)?;
+        let (job, permit, _) = peer.permits.get(&ticket)?;
         let statement = Statement::verify(&loan.statement, &mut peer.verifier).ok()?;
-        [*job, permit.id()].contains(&statement.job).then_some(())?;
+        (job.names(statement.job) || statement.job == permit.id()).then_some(())?;
         self.book.job_mut(ticket)?.hint = None;
         self.loans.push_back((ticket, statement, loan));
         Some(())

@@ -14,9 +14,11 @@
 //! [`Core::choose_card`].
 
 mod abridged;
+mod announced;
 mod attachments;
 mod backlog;
 mod book;
+mod cancels;
 mod cards;
 mod clock;
 mod custody;
@@ -39,14 +41,19 @@ mod peer;
 mod plan;
 mod record;
 mod repeats;
+mod replacement;
 mod rows;
 mod seen;
+mod sender;
+mod sources;
+mod uploads;
 
 pub use abridged::Abridged;
+pub use announced::Announced;
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
-pub use custody::{Handed, InputUse};
+pub use custody::{Handed, InputUse, SpoolId};
 pub use entry::{Delay, Entry, Hint, Said};
 pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use inquiry::Inquiry;
@@ -59,6 +66,7 @@ pub use record::{Fact, Record, day_tag, key_tag, key_tags, stem_tag, work_tag};
 pub use repeats::Reach;
 pub use rows::{RowBook, RowJob};
 pub use seen::Given;
+pub use sender::{OpenSpool, Sender};
 
 use backlog::Backlog;
 use peer::{Peer, Query};
@@ -112,6 +120,7 @@ pub struct Core {
     last_query: u64,
     commands: VecDeque<LinkCommand>,
     events: VecDeque<Event>,
+    announcing: BTreeSet<JobId>,
     loans: VecDeque<(JobId, Statement, Loan)>,
 }
 
@@ -187,6 +196,7 @@ impl Core {
             last_query: 0,
             commands: VecDeque::new(),
             events: VecDeque::new(),
+            announcing: BTreeSet::new(),
             loans: VecDeque::new(),
         }
     }
@@ -206,7 +216,7 @@ impl Core {
             return;
         }
         let Record::Job(job, fact) = &record else { return self.learn(record) };
-        let (job, cancels) = (*job, *fact == Fact::Cancel);
+        let (job, cancels) = (*job, fact.cancels());
         self.learn(record);
         if self.is_tracked(job) {
             self.settle(job, false);
@@ -312,6 +322,10 @@ impl Core {
         self.peers.get(&worker)?.waiting.as_deref()
     }
 
+    pub fn load(&self, worker: Address) -> Option<crate::Load> {
+        self.peers.get(&worker)?.load.as_deref().copied()
+    }
+
     /// Drops from memory the jobs that are neither followed nor wanted by `keep`.
     pub fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
         let followed = self.book.jobs().into_iter().map(|(job, _)| job).filter(|job| {
@@ -341,6 +355,12 @@ impl Core {
         self.book.job_mut(job).into_iter().for_each(|entry| entry.recalled = true);
     }
 
+    /// While the link is down, the worker with the most open jobs.
+    pub fn worker_to_follow(&self) -> Option<Address> {
+        self.lost_at?;
+        self.peers.iter().max_by_key(|(_, peer)| peer.open_jobs()).map(|(worker, _)| *worker)
+    }
+
     pub fn handle_link(&mut self, event: &LinkEvent, now: Now) {
         match event {
             LinkEvent::Up => {
@@ -348,15 +368,12 @@ impl Core {
                 let away = self.lost_at.take().map_or(Duration::ZERO, |at| now.tick - at);
                 if std::mem::take(&mut self.had_outage) {
                     let waited = away.min(now.tick - self.asked_at.unwrap_or(now.tick));
+                    self.peers.values_mut().for_each(|peer| peer.expect_rush(now.tick));
                     let parts = self
                         .peers
                         .iter()
                         .filter_map(|(to, it)| Some((*to, it.backlog(&self.book)?)));
                     self.backlog.hold(parts, waited, now.tick, &mut self.rng);
-                    for peer in self.peers.values_mut() {
-                        peer.path.expect_rush();
-                        peer.overtaken.expect_rush(now.tick);
-                    }
                 }
                 self.backlog.reconnected();
                 self.peers.values_mut().for_each(|peer| peer.reconnected(&self.book));
@@ -521,6 +538,12 @@ impl Core {
         if let Some(peer) = self.peers.get_mut(&entry.worker).filter(|_| entry.is_handed_over()) {
             peer.leaving.end(job, entry);
         }
+        if let Some(sender) =
+            self.peers.get_mut(&entry.worker).and_then(|it| it.uploads.sender.as_mut())
+            && (entry.cancel || entry.receipt.is_some() || !entry.is_open())
+        {
+            sender.stop(job);
+        }
         match entry.alias() {
             Some(_) if entry.cancel => self.ask_about(job, may_send),
             Some(_) => self.follow(job, may_send),
@@ -573,6 +596,7 @@ impl Core {
     }
 
     fn send_to(&mut self, worker: Address, now: Now) -> Option<()> {
+        self.form_cancel_set(worker);
         self.advance_leaving(worker, now);
         let peer = self.peers.get_mut(&worker)?;
         let mut may_submit = || self.news.lets_pass(worker);
@@ -580,6 +604,9 @@ impl Core {
         let mut batch = peer.next_batch(&self.book, guards, now.tick, &mut self.rng)?;
         if !peer.session.as_ref()?.is_open() {
             batch.messages.push(ClientMessage::Mailbox(MailboxKey::new(&self.identity, worker)));
+        }
+        if batch.requests.iter().any(|it| self.book.job(it.0).and_then(Entry::inputs).is_some()) {
+            batch.messages.push(ClientMessage::Members(peer.uploads.members.clone()));
         }
         let observer = self.observer.as_ref();
         for copy in 0..observer.filter(|_| batch.has_new).map_or(1, |it| it.copies()) {

@@ -60,7 +60,8 @@ impl Core {
     /// Applies a record, and notes the requests that it may speak against.
     pub(super) fn learn(&mut self, record: Record) {
         let job = match &record {
-            Record::Job(job, Fact::Request { .. } | Fact::Body(_) | Fact::Cancel) => Some(*job),
+            Record::Job(job, Fact::Request { .. } | Fact::Body(_)) => Some(*job),
+            Record::Job(job, fact) if fact.cancels() => Some(*job),
             Record::Tasks(worker, tasks)
                 if self.book.worker(*worker).is_some_and(|it| it.gains_a_mark(tasks)) =>
             {

@@ -69,6 +69,8 @@ impl Core {
         entry.objection = Some(why.into());
         if let Some(peer) = self.peers.get_mut(&entry.worker) {
             peer.withhold(job, entry);
+            // The worker has the request, and would accept it once the inputs are there.
+            peer.uploads.sender.iter_mut().for_each(|sender| sender.stop(job));
         }
         self.events.push_back(Event::Changed(job));
     }

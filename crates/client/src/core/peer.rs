@@ -6,6 +6,7 @@
 
 use super::{
     Book, Entry, Hint, QueryId,
+    cancels::CancelSet,
     cards::Refresh,
     clock::Hearing,
     inquiry::{Gate, Passage},
@@ -14,9 +15,11 @@ use super::{
     mailbox::Mailbox,
     overtaken::Overtaken,
     path::PathEstimate,
+    uploads::Uploads,
 };
 use sealrun_protocol::{
-    JobId, Rng,
+    Hash, JobId, Rng,
+    cancel_set::{Member, Reach},
     job::Request,
     limits::BATCH_BYTES,
     message::{ClientMessage, Wait},
@@ -30,8 +33,9 @@ use std::{
     time::Duration,
 };
 
-/// Requests that are sent and not answered.
-const MAX_WINDOW: usize = 1024;
+/// Requests that are sent and not answered. It grows beyond the first only while a sweep waits for it.
+const FIRST_WINDOW: usize = 1024;
+const MAX_WINDOW: usize = 4096;
 const MIN_WINDOW: usize = 4;
 /// Opening a session costs a worker about as much as taking in this many requests.
 const SESSION_REQUESTS: usize = 4;
@@ -61,10 +65,11 @@ pub(super) struct Peer {
     pub is_asked: bool,
     /// What its newest card said that its jobs are waiting for.
     pub waiting: Option<String>,
+    pub load: Option<Box<crate::Load>>,
     pub introduced: bool,
     pub queries: BTreeMap<QueryId, Query>,
     /// For each tracked ticket, the job that is being borrowed.
-    pub permits: BTreeMap<JobId, (JobId, Permit)>,
+    pub permits: BTreeMap<JobId, (JobId, Permit, Vec<Hash>)>,
     /// Sent once, with the next message.
     pub extras: Vec<ClientMessage>,
     /// Collected jobs that the worker must hear of, and those of them that are to be sent now.
@@ -89,6 +94,8 @@ pub(super) struct Peer {
     pub mailbox: Mailbox,
     pub locator: Locator,
     pub leaving: Leaving,
+    pub uploads: Uploads,
+    pub cancel_set: CancelSet,
     pub overtaken: Overtaken,
     probe: bool,
     probe_at: Option<Duration>,
@@ -150,6 +157,7 @@ impl Peer {
             absent_at: Duration::ZERO,
             is_asked: false,
             waiting: None,
+            load: None,
             introduced: false,
             queries: BTreeMap::new(),
             permits: BTreeMap::new(),
@@ -160,7 +168,7 @@ impl Peer {
             jobs: BTreeMap::new(),
             due: BTreeSet::new(),
             unanswered: BTreeSet::new(),
-            window: MAX_WINDOW,
+            window: FIRST_WINDOW,
             parked: BTreeSet::new(),
             blocked: false,
             flights: BTreeMap::new(),
@@ -171,6 +179,8 @@ impl Peer {
             mailbox: Mailbox::default(),
             locator: Locator::default(),
             leaving: Leaving::default(),
+            uploads: Uploads::default(),
+            cancel_set: CancelSet::default(),
             overtaken: Overtaken::default(),
             probe: false,
             probe_at: None,
@@ -229,6 +239,9 @@ impl Peer {
         self.mailbox.note_asked(job);
         let tracked = self.jobs.entry(job).or_default();
         tracked.may_send |= may_send;
+        if tracked.may_send {
+            self.cancel_set.note_due(job, entry);
+        }
         let submits =
             tracked.may_send && !entry.cancel && entry.receipt.is_none() && entry.made_ms.is_some();
         self.unanswered.remove(&job);
@@ -242,15 +255,24 @@ impl Peer {
         self.ask_about(job, entry, false);
     }
 
+    /// An outage has ended, so what the line carried before says nothing.
+    pub fn expect_rush(&mut self, now: Duration) {
+        self.window = self.window.min(FIRST_WINDOW);
+        self.path.expect_rush();
+        self.overtaken.expect_rush(now);
+    }
+
     /// The worker has signed something about the job.
     pub fn answered(&mut self, job: JobId, entry: &Entry) {
         if self.unanswered.remove(&job) | self.parked.remove(&job) {
-            self.window = (self.window + 1).min(MAX_WINDOW);
+            let most = if self.due.is_empty() { FIRST_WINDOW } else { MAX_WINDOW };
+            self.window = (self.window + 1).min(most);
             self.retries = 0;
         }
         if !entry.is_open() {
             self.jobs.remove(&job);
             self.mailbox.note_ended(job);
+            self.cancel_set.note_ended(job);
             self.has_ended_jobs = true;
         }
     }
@@ -340,6 +362,10 @@ impl Peer {
         (!cancels && !self.jobs.is_empty()).then_some(requests as u32)
     }
 
+    pub fn open_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
     pub fn unanswered(&self) -> usize {
         self.unanswered.len()
     }
@@ -423,12 +449,19 @@ impl Peer {
             batch.messages.push(ClientMessage::Missed(flight.missed.clone()));
         }
         let unacknowledged: usize = self.flights.values().map(|flight| flight.bytes).sum();
+        let mut is_put_off = false;
         if unacknowledged < self.path.window_bytes() {
             self.add_queries(&mut batch, &mut flight, now, rng);
-            self.add_jobs(&mut batch, &mut flight, book, guards);
+            let (may_submit, gate) = guards;
+            let mut may_submit = || {
+                is_put_off = !may_submit();
+                !is_put_off
+            };
+            self.add_jobs(&mut batch, &mut flight, book, (&mut may_submit, gate));
             self.add_reports(&mut batch, &mut flight);
         }
-        if !mem::take(&mut self.probe) && batch.messages.len() == 1 {
+        // Requests that are about to follow make as good a probe.
+        if batch.messages.len() == 1 && (!self.probe || is_put_off) {
             self.set_timers(now, rng);
             // With no card asked for, it needs no answer.
             return Some(Batch {
@@ -436,6 +469,7 @@ impl Peer {
                 ..batch
             });
         }
+        self.probe = false;
         batch.messages.extend(self.mailbox.take_received(true, now));
         if self.flights.is_empty() {
             self.probe_at = None;
@@ -460,6 +494,9 @@ impl Peer {
             if !flight.make_room_with(signed, keys.iter().map(|key| key.len() + 3).sum()) {
                 return;
             }
+            if let ClientMessage::CancelSet(part) = &query.message {
+                flight.bytes += part.members.len() * size_of::<Member>();
+            }
             to.requests.extend(signed.map(|s| (Request::id(s), false)));
             to.messages.push(query.message.clone());
             query.due_at = Some(now + self.path.retry(query.attempts, rng));
@@ -480,6 +517,11 @@ impl Peer {
                 self.due.pop_first();
                 continue;
             };
+            if tracked.may_send && self.cancel_set.holds_back(job, entry) {
+                self.due.pop_first();
+                continue;
+            }
+            let spares = entry.cancels.reach() == Some(Reach::Queued);
             let own = entry.request.as_ref().filter(|_| entry.made_ms.is_some());
             let unrecorded = entry.receipt.is_none() || entry.hint == Some(Hint::Missing);
             // A request that has been accepted can only bring a statement of what became of it.
@@ -503,17 +545,23 @@ impl Peer {
             }
             self.due.pop_first();
             match signed {
+                Some(signed) if spares => {
+                    to.messages.push(ClientMessage::CancelQueued(signed.clone()))
+                }
                 Some(signed) if entry.cancel => {
                     to.messages.push(ClientMessage::Cancel(signed.clone()))
                 }
                 Some(signed) => to.messages.push(ClientMessage::Submit(signed.clone())),
-                None if let Some(&(source, permit)) = self.permits.get(&job) => {
-                    to.messages.push(ClientMessage::Borrow(job, source, permit.into()));
-                    flight.bytes += size_of::<Permit>();
+                None if let Some(&(source, permit, ref path)) = self.permits.get(&job) => {
+                    flight.bytes += size_of::<Permit>() + size_of_val(&path[..]);
+                    let path = Some(path.clone()).filter(|it| !it.is_empty());
+                    to.messages.push(ClientMessage::Borrow(job, source, permit.into(), path));
                 }
                 None => {
-                    to.messages
-                        .extend((entry.cancel && may_send).then_some(ClientMessage::CancelId(job)));
+                    to.messages.extend(
+                        (entry.cancel && may_send && !spares)
+                            .then_some(ClientMessage::CancelId(job)),
+                    );
                     to.messages
                         .extend(entry.request.is_none().then_some(ClientMessage::Request(job)));
                     to.messages.push(ClientMessage::Watch(job, entry.receipt.is_some()));

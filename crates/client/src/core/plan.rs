@@ -6,7 +6,7 @@ use super::{
 };
 use sealrun_protocol::{
     Address, Hash, JobId, Label, Now, Reader,
-    job::{Action, KeyStatus, Params, Payload, Request, Verdict},
+    job::{Action, KeyStatus, Params, Payload, Replaces, Request, Verdict},
     job_key,
     limits::{DEFAULT_LIFETIME_MS, MAX_LIFETIME_MS, MAX_NAME_BYTES, MAX_REQUEST_BYTES},
     message::Card,
@@ -30,10 +30,14 @@ pub struct Draft {
     pub borrows_inputs: bool,
     /// See [`Request::plain_inputs`].
     pub plain_inputs: Option<[Hash; 2]>,
+    /// Where the tree of its inputs is sealed. It must be random, since it becomes the nonce.
+    pub spool: Option<super::SpoolId>,
     pub sources: Option<Vec<Source>>,
     pub readers: Option<Vec<Reader>>,
+    pub priority: crate::Priority,
     pub lifetime_ms: Option<u64>,
     pub again: bool,
+    pub replaces: Option<Replaces>,
     /// It may be [left](Core::leave), and so lives for 7 days by default.
     pub leave: bool,
     /// Its result is to be saved. See [`Fact::Unsaved`].
@@ -91,6 +95,12 @@ pub enum PlanError {
     )]
     Elsewhere { worker: String, job: JobId },
     #[error(
+        "this key's job {job:.12} never started on worker {worker}, but another of your machines \
+         may have replaced it, and that worker does not say. Repeat this once it is on and allows you, \
+         or say `again` (--again) if you are sure that --replace was not used for this key"
+    )]
+    MayBeReplaced { worker: String, job: JobId },
+    #[error(
         "the batch also gives this key to worker {0}; keep one of the two, or say `again` \
          (--again) if a run on both workers is meant"
     )]
@@ -128,8 +138,8 @@ pub enum PlanError {
     ShortLived(JobId),
     #[error(
         "job {0:.12} has this key for other work, and is accepted or may still reach the worker, \
-         which would run that one instead; see `sealrun status {0:.12}`. Cancelling it spends the \
-         key. If it is pending, repeat this without --leave once the worker is on, and read its answer"
+         which would run that one instead; see `sealrun status {0:.12}`. Once it is cancelled, \
+         --replace takes its key. If it is pending, repeat this without --leave once the worker is on, and read its answer"
     )]
     KeyTaken(JobId),
     #[error("a key or a task's name must have between 1 and {MAX_NAME_BYTES} bytes")]
@@ -150,6 +160,7 @@ impl PlanError {
             Self::KeyTaken(_) => "key_taken",
             Self::Elsewhere { .. }
             | Self::Taken { .. }
+            | Self::MayBeReplaced { .. }
             | Self::TwoWorkers(_)
             | Self::Misdirected { .. } => "other_worker",
             Self::Readers { .. } => "readers_fixed",
@@ -174,7 +185,9 @@ impl Draft {
             inputs,
             plain_inputs,
             borrows_inputs: false,
+            spool: None,
             sources: None,
+            replaces: None,
             readers,
             lifetime_ms,
             again,
@@ -182,6 +195,7 @@ impl Draft {
             wants_files: false,
             spread: None,
             row: None,
+            priority: Default::default(),
             intent,
         }
     }
@@ -236,6 +250,7 @@ impl Core {
                         .or_else(|| self.respelt(&request))
                         .or_else(|| self.withdrawn(&request, name, again))
                 };
+                let is_current = |job: &JobId| !self.book.is_other_round(*job, &request);
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
                     // Only a newer request outranks a cancelled twin.
@@ -252,7 +267,7 @@ impl Core {
                     let is_outdated = request.action == Action::CancelKey || self.is_outdated(*job);
                     !(is_followed || again && is_outdated)
                 };
-                planned.get(&name).copied().or_else(|| known().filter(serves))
+                planned.get(&name).copied().or_else(|| known().filter(serves).filter(is_current))
             }) {
                 self.check_readers(&request, job, planned_readers.get(&job)).map_err(fail)?;
                 if self.may_answer_wrongly(job, &request) {
@@ -535,7 +550,8 @@ impl Core {
         if names.peek().is_none() || names.any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
             return Err(PlanError::Name);
         }
-        let (user, nonce) = (self.identity.address(), self.rng.bytes());
+        let (user, nonce) =
+            (self.identity.address(), draft.spool.map_or_else(|| self.rng.bytes(), |it| it.0.0));
         let (epoch, grant, deadline_ms) = Default::default();
         Ok(Request {
             user,
@@ -552,6 +568,8 @@ impl Core {
             plain_inputs,
             readers,
             sources: draft.sources,
+            replaces: draft.replaces,
+            priority: draft.priority.unless_normal(),
             key_status: None,
             row: draft.row.filter(|_| self.book.knows_rows(worker)).map(Box::new),
         })

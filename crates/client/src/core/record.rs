@@ -1,8 +1,11 @@
 //! What a client saves. Applying a record twice, or late, changes nothing.
 
+use super::SpoolId;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
-    Address, Hash, JobId, PublicKeys, codec,
+    Address, Hash, JobId, PublicKeys,
+    cancel_set::Reach,
+    codec,
     job::Request,
     job_key::{Case, form, stem},
     message::{Card, TaskInfo},
@@ -124,6 +127,19 @@ pub enum Fact {
     /// What is left of that outcome's [`Fact::Statement`] later.
     #[n(61)]
     Abridged(#[n(0)] Box<super::Abridged>),
+    /// A cancel that counts only together with the others of its kind for that worker.
+    #[n(70)]
+    CancelInSet(#[n(0)] Reach),
+    /// Like [`Fact::CancelLeft`], for one that spares a job that has started.
+    #[n(71)]
+    QueuedCancelLeft,
+}
+
+impl Fact {
+    /// Whether it is a cancel, alone or in a set.
+    pub fn cancels(&self) -> bool {
+        matches!(self, Self::Cancel | Self::CancelInSet(_))
+    }
 }
 
 impl Record {
@@ -131,10 +147,8 @@ impl Record {
     /// it again, or it says that the user has a result, which a worker repeats only for a while.
     pub fn is_vital(&self) -> bool {
         let Self::Job(_, fact) = self else { return matches!(self, Self::Name(..)) };
-        matches!(
-            fact,
-            Fact::Request { .. } | Fact::Cancel | Fact::Shown | Fact::Saved | Fact::Unsaved
-        )
+        fact.cancels()
+            || matches!(fact, Fact::Request { .. } | Fact::Shown | Fact::Saved | Fact::Unsaved)
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -155,9 +169,10 @@ impl Record {
         let mut tags = vec![Hash(job.0)];
         match fact {
             Fact::Request { signed, intent, .. } => {
-                if let Ok(Request { worker, key, inputs, .. }) = codec::decode(&signed.body) {
-                    tags.extend(key.iter().flat_map(|key| filing_tags(worker, key)));
-                    tags.extend(inputs.iter().filter_map(|it| Some(Hash::of(&it.blob()?.id.0))));
+                if let Ok(request) = codec::decode::<Request>(&signed.body) {
+                    let Request { worker, key, .. } = &request;
+                    tags.extend(key.iter().flat_map(|key| filing_tags(*worker, key)));
+                    tags.extend(SpoolId::of(&request).map(|spool| Hash::of(&spool.0.0)));
                 }
                 tags.extend(intent);
             }

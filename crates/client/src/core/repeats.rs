@@ -112,5 +112,6 @@ impl Entry {
 /// For requests whose keys have one form. Only the worker can say whether `40.000` may stand for `40`.
 pub(super) fn is_same_work(later: &Request, first: &Request) -> bool {
     let is_sure = later.key.iter().zip(&first.key).all(|(key, first)| !may_differ(key, first));
-    is_sure && later.content() == first.content()
+    let is_same_round = later.replaced().is_none_or(|old| first.replaced() == Some(old));
+    is_same_round && is_sure && later.content() == first.content()
 }

@@ -106,7 +106,7 @@ impl Entry {
     fn has_result(&self) -> bool {
         let is_inline = self.last_word.as_ref().is_some_and(|said| said.inline_bytes > 0);
         let is_gone = self.deleted || self.dropped.is_some();
-        (is_inline || self.blob().is_some()) && !is_gone
+        (is_inline || self.large_result().is_some()) && !is_gone
     }
 
     fn is_nameless(&self) -> bool {

@@ -191,7 +191,9 @@ impl Fleet {
         let host = self.roster().appointment().and_then(|(_, it)| self.replica.user_of(it.host));
         let first = self.roster().coordinator().filter(|it| it.is_live() && it.address().is_none());
         let all = self.roster().present(Kind::Worker).chain(first.zip(host));
-        all.map(|(worker, address)| (&*worker.name, address))
+        let hidden = Vec::from_iter(self.roster().shared_coordinators().map(|it| it.0.address()));
+        all.filter(move |it| !hidden.contains(&Some(it.1)))
+            .map(|(worker, address)| (&*worker.name, address))
     }
 
     pub(crate) fn has_removed(&self, worker: Address) -> bool {

@@ -1,23 +1,21 @@
 //! The client's side: downloads results and uploads inputs.
 
+mod cuts;
 mod download;
 mod early;
 pub mod packing;
 mod reader;
-mod upload;
 
 pub use crate::last_lines::Start;
 
 use crate::last_lines::Search;
-use early::Early;
+use early::{Early, IsOver};
 use reader::Reader;
-use sealrun_archive::{At, Error, Manifest, Saved, Summary};
+use sealrun_archive::{At, Error, Filter, Saved, Summary};
 use sealrun_link::{Link, LinkConfig};
 use sealrun_protocol::{
-    Address, BlobId, Envelope, Hash, Identity,
-    blob::Shape,
-    codec,
-    job::{Blob, Excerpt, Part, Payload},
+    Address, Envelope, Identity, JobId, codec,
+    job::{Blob, Part},
     limits::PIECE_BYTES,
     message::Stream,
     route::{Delivery, Lane},
@@ -28,13 +26,12 @@ use sealrun_transfer::{
     inbox::Inbox,
     memory::reserve_reader,
     pieces::{Piece, pieces},
-    server::{Lookup, ReadPieces},
+    reading::{Loading, Package},
+    sequence::Sequence,
     wire::Message,
 };
 use std::{
     collections::HashMap,
-    convert::Infallible,
-    future::pending,
     io,
     ops::Range,
     path::Path,
@@ -51,6 +48,7 @@ pub struct Transfers(Arc<Inner>);
 /// Where a result can be had. The worker is asked only for what no mirror gives.
 #[derive(Clone)]
 pub struct Sources {
+    pub job: JobId,
     pub worker: Address,
     pub mirrors: Vec<Address>,
     /// Those that the outcome names. The others are then asked only for what these do not give.
@@ -72,19 +70,19 @@ pub struct Progress {
 
 struct Inner {
     exchange: Exchange,
-    spools: Spools,
-    /// By content. A download keeps its entry too, so that no head start begins beside it.
-    early: Mutex<HashMap<Hash, Weak<Early>>>,
+    /// A download keeps its job's entry too, so that no head start begins beside it.
+    early: Mutex<HashMap<JobId, Weak<IsOver>>>,
     inbox: Inbox,
     locate: OnceLock<Locate>,
 }
 
-/// The uploads under way.
-type Spools = Arc<Mutex<HashMap<BlobId, Weak<upload::Spool>>>>;
-
 impl Transfers {
     pub fn new(identity: Arc<Identity>, link: LinkConfig) -> Self {
-        Self::with_link(identity.clone(), move || Link::connect_early(link, identity, Lane::Bulk))
+        let (config, own) = (link.clone(), identity.clone());
+        let transfers =
+            Self::with_link(own, move || Link::connect_early(link, identity, Lane::Bulk));
+        transfers.0.exchange.allow_side_links(config);
+        transfers
     }
 
     /// For a link of the caller's making. `connect` is called at the first transfer.
@@ -92,15 +90,8 @@ impl Transfers {
         identity: Arc<Identity>,
         connect: impl FnOnce() -> Link + Send + 'static,
     ) -> Self {
-        let spools = Spools::default();
-        let served = spools.clone();
-        let lookup: Lookup = Arc::new(move |_, blob, _| {
-            let spool = served.lock().expect("no panic under this lock").get(&blob)?.upgrade();
-            Some(spool? as Arc<dyn ReadPieces>)
-        });
         Self(Arc::new(Inner {
-            exchange: Exchange::new(identity, Box::new(connect), lookup),
-            spools,
+            exchange: Exchange::new(identity, Box::new(connect)),
             early: Mutex::default(),
             inbox: Inbox::default(),
             locate: OnceLock::new(),
@@ -131,36 +122,62 @@ impl Transfers {
     /// Whatever is already there and matches the signed hashes is not fetched again.
     pub async fn download(
         &self,
-        blob: &Blob,
+        result: &Arc<Package>,
+        from: &Sources,
+        dir: &Path,
+        mut progress: impl FnMut(Progress) + Send,
+    ) -> Result<Saved, Error> {
+        let (fetch, early) = (|| self.fetch(&result.sequence, from), self.early(from.job, dir));
+        let (all, kept) = ((result, &Filter::All), early.close().await.then_some(&early));
+        let mut saved = download::download(fetch(), all, dir, kept, &mut progress).await;
+        // The files may still fit without the early segments, which the mirrors have too.
+        if kept.is_some() && saved.as_ref().is_err_and(Error::is_lack_of_room) {
+            early.remove().await;
+            saved = download::download(fetch(), all, dir, None, progress).await;
+        }
+        self.0.inbox.remove(result.sequence.root());
+        if saved.is_ok() && kept.is_some() {
+            early.remove().await;
+        }
+        saved
+    }
+
+    /// The same for some of its files. It pulls only the chunks that hold them.
+    pub async fn download_only(
+        &self,
+        files: (&Arc<Package>, &Filter),
         from: &Sources,
         dir: &Path,
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved, Error> {
-        let saved =
-            download::download(self.fetch(blob, from), blob, dir, self.early(blob), progress).await;
-        self.0.inbox.remove(blob.id);
-        saved
+        download::download(self.fetch(&files.0.sequence, from), files, dir, None, progress).await
     }
 
-    /// Gives a later [`Self::download`] into `dir` a head start, with what the mirrors have of a
-    /// result that is still being stored. It never ends: keep it until that download has begun.
-    pub async fn download_early(&self, blob: &Blob, from: &Sources, dir: &Path) -> Infallible {
-        let early = self.early(blob);
-        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
+    /// Gives a later [`Self::download`] into `dir` a head start, with blobs that are likely to be
+    /// part of the result. `progress` gets each number of bytes that is added.
+    pub async fn download_early(
+        &self,
+        blobs: Vec<Blob>,
+        from: &Sources,
+        dir: &Path,
+        progress: impl FnMut(u64) + Send,
+    ) -> Result<(), Error> {
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, Sequence::of(&blobs).into());
         // The worker's uplink is busy with the mirrors.
         from.mirrors.iter().for_each(|&mirror| fetch.add_source(mirror, false));
-        fetch.expect_growth();
-        if let Err(error) = early.clone().run(fetch, blob, dir).await {
-            // The download will meet this again if it matters.
-            tracing::debug!(%error, "an early download has stopped");
+        // A segment is announced once it is whole, and a blob as soon as it is begun.
+        if blobs.iter().any(|blob| !blob.chunks.is_empty()) {
+            fetch.expect_growth();
         }
-        pending().await
+        self.early(from.job, dir).pull(fetch, blobs, progress).await
     }
 
-    /// Deletes what a running [`Self::download_early`] has fetched, once no outcome can sign it.
-    pub async fn discard_early(&self, blob: &Blob) {
-        let early = self.early(blob);
-        sealrun_storage::on_disk(move || early.discard()).await;
+    /// Deletes what [`Self::download_early`] has fetched, once no outcome can name it.
+    pub async fn discard_early(&self, job: JobId, dir: &Path) {
+        let early = self.early(job, dir);
+        if early.close().await {
+            early.remove().await;
+        }
     }
 
     /// Pulls a small result into memory, as far as there is room, for a download that may follow.
@@ -173,35 +190,40 @@ impl Transfers {
             batch.iter().for_each(|piece| inbox.keep(id, piece.clone()));
             Ok(Vec::new())
         };
-        let all = pieces(0..Shape::of(blob)?.pieces());
-        self.fetch(blob, from).run(&all, Arc::new(keep), |_, _| {}).await
+        let sequence = Arc::new(Sequence::new([(id, blob.len)]));
+        self.fetch(&sequence, from)
+            .run(&pieces(0..sequence.pieces()), Arc::new(keep), |_, _| {})
+            .await
     }
 
     /// The listing, and each stream that is at most `limit` bytes, without fetching the files.
-    /// With the outcome's `excerpt`, that takes a piece or two, or none, in place of whole chunks.
+    /// With the outcome's `excerpts`, that takes a piece or two, or none, in place of whole chunks.
     pub async fn summary(
         &self,
-        blob: &Blob,
-        excerpt: Option<&Excerpt>,
+        result: &Arc<Package>,
+        excerpts: &[Option<Part>; 2],
         from: &Sources,
         limit: u64,
     ) -> Result<Summary, Error> {
-        let is_quoted = excerpt.is_some_and(|it| matches!(it.listing, Part::Bytes(_)));
-        let _permit = reserve_reader(if is_quoted { 0 } else { blob.len }).await;
-        let mut reader = Reader::new(self.fetch(blob, from), blob)?;
-        let manifest = match excerpt {
-            Some(excerpt) => Manifest::decode(&reader.part(0, &excerpt.listing).await?, blob.len)?,
-            None => reader.manifest().await?,
-        };
-        let [stdout_len, stderr_len] = manifest.streams().map(|span| span.end - span.start);
+        let _permit =
+            reserve_reader(if result.has_listing() { 0 } else { result.payload.size() }).await;
+        let mut reader =
+            Reader::open(self.fetch(&result.sequence, from), result, &Filter::Names).await?;
+        let spans = reader.listing.streams.clone();
+        let [stdout_len, stderr_len] = spans.clone().map(|span| span.end - span.start);
         let mut streams = [None, None];
-        for (index, span) in manifest.streams().into_iter().enumerate() {
-            streams[index] = match excerpt.and_then(|it| it.streams[index].as_ref()) {
+        for (index, span) in spans.into_iter().enumerate() {
+            streams[index] = match excerpts[index] {
                 _ if span.end - span.start > limit => None,
-                Some(part) => Some(reader.part(span.start, part).await?),
-                None => Some(reader.bytes(span).await?),
+                Some(Part::Bytes(ref bytes)) => Some(bytes.clone()),
+                Some(Part::Hashed(len, hash)) if result.payload.blob().is_some() => {
+                    let part = result.excerpted(span.start, len, hash)?;
+                    Some(Loading::run(result, vec![part], &mut reader.remote).await?)
+                }
+                _ => Some(reader.bytes(span).await?),
             };
         }
+        let manifest = Arc::into_inner(reader.listing.manifest).expect("nothing has shared it");
         let [stdout, stderr] = streams;
         Ok(Summary { stdout, stderr, stdout_len, stderr_len, files: manifest.into_files() })
     }
@@ -210,14 +232,15 @@ impl Transfers {
     /// files. All that is passed on has been verified.
     pub async fn streams(
         &self,
-        blob: &Blob,
+        result: &Arc<Package>,
         from: &Sources,
         starts: [Start; 2],
         mut sink: impl FnMut(Stream, u64, &[u8]) -> io::Result<()> + Send,
     ) -> Result<(), Error> {
-        let _permit = reserve_reader(blob.len).await;
-        let mut reader = Reader::new(self.fetch(blob, from), blob)?;
-        let spans = reader.manifest().await?.streams();
+        let _permit = reserve_reader(result.payload.size()).await;
+        let mut reader =
+            Reader::open(self.fetch(&result.sequence, from), result, &Filter::Streams).await?;
+        let spans = reader.listing.streams.clone();
         for stream in [Stream::Stdout, Stream::Stderr] {
             let Range { start, end } = spans[stream as usize];
             let mut search = Search::new(starts[stream as usize], end - start);
@@ -232,50 +255,24 @@ impl Transfers {
             };
             reader.read(start + search.start..end, pass).await?;
         }
-        self.0.inbox.remove(blob.id);
+        self.0.inbox.remove(result.sequence.root());
         Ok(())
-    }
-
-    /// Offers the inputs that [`packing::pack`] left in `spool`, until the worker
-    /// says that it has them all. That is only a hint: the receipt is the proof.
-    ///
-    /// A worker takes inputs only for a request that it has seen, so run this beside the
-    /// submission, and drop it when the receipt comes.
-    pub async fn upload(
-        &self,
-        blob: &Blob,
-        spool: &Path,
-        worker: Address,
-        progress: impl FnMut(Progress) + Send,
-    ) -> Result<(), Error> {
-        self.spool(blob, spool)?.offer(&self.0.exchange, worker, progress).await
-    }
-
-    /// Whoever reads from it adds to the progress of its [`Self::upload`].
-    pub(crate) fn spool(&self, blob: &Blob, path: &Path) -> Result<Arc<upload::Spool>, Error> {
-        let mut spools = self.0.spools.lock().expect("no panic under this lock");
-        spools.retain(|_, spool| spool.strong_count() > 0);
-        let shared = spools.get(&blob.id).and_then(Weak::upgrade);
-        let spool = shared.map_or_else(|| upload::Spool::new(blob, path), Ok)?;
-        spools.insert(blob.id, Arc::downgrade(&spool));
-        Ok(spool)
     }
 
     pub(crate) fn exchange(&self) -> &Exchange {
         &self.0.exchange
     }
 
-    fn early(&self, blob: &Blob) -> Arc<Early> {
-        let content = Payload::Blob(blob.clone()).content();
+    fn early(&self, job: JobId, dir: &Path) -> Early {
         let mut all = self.0.early.lock().expect("no panic under this lock");
-        all.retain(|_, early| early.strong_count() > 0);
-        let early = all.get(&content).and_then(Weak::upgrade).unwrap_or_default();
-        all.insert(content, Arc::downgrade(&early));
-        early
+        all.retain(|_, is_over| is_over.strong_count() > 0);
+        let is_over = all.get(&job).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(job, Arc::downgrade(&is_over));
+        Early::new(dir, job, is_over)
     }
 
-    fn fetch(&self, blob: &Blob, from: &Sources) -> Fetch {
-        let mut fetch = Fetch::new(&self.0.exchange, from.worker, blob.id, blob.len);
+    fn fetch(&self, sequence: &Arc<Sequence>, from: &Sources) -> Fetch {
+        let mut fetch = Fetch::new(&self.0.exchange, from.worker, sequence.clone());
         let is_named = from.mirrors.iter().any(|mirror| from.holders.contains(mirror));
         for mirror in &from.mirrors {
             fetch.add_source(*mirror, is_named && !from.holders.contains(mirror));

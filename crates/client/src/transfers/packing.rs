@@ -1,90 +1,142 @@
-//! Turns inputs into a payload: inline if they are small, and otherwise sealed pieces in a spool.
+//! Turns inputs into a payload: inline if they are small, and otherwise a tree of sealed segments.
 
-use sealrun_archive::{Error, Inputs, Keep, Layout, hash_chunk};
+use super::cuts;
+use sealrun_archive::{At, Error, Inputs, Keep, Layout, hash_chunk};
 use sealrun_protocol::{
     Hash, Secret,
     blob::{Shape, id_of, runs},
     job::{Blob, Payload},
     limits::CHUNK_BYTES,
 };
+use sealrun_storage::folder::Folder;
 use sealrun_transfer::{
     pack,
     piece_file::{Access, PieceFile},
+    pieces::Piece,
+    segment::{Sealed, Sealer},
 };
-use std::path::Path;
+use std::{collections::HashMap, ops::Range, path::PathBuf};
 
-const HASHING_THREADS: u32 = 4;
+const THREADS: u32 = 4;
+/// The other spools in which each segment is looked for.
+const SEARCHED_SPOOLS: usize = 8;
 
-/// Blocks. If the payload is a blob, its sealed pieces are synced in the one file `spool`, for
-/// [`Transfers::upload`](super::Transfers::upload). The caller deletes it, also after an error.
-pub fn pack(inputs: &Inputs, spool: &Path) -> Result<Payload, Error> {
+pub struct Packed {
+    pub payload: Payload,
+    /// For [`Request::plain_inputs`](sealrun_protocol::job::Request::plain_inputs).
+    pub plain: Option<[Hash; 2]>,
+}
+
+/// `None` if they are too large to travel in their request. Blocks.
+pub fn inline(inputs: &Inputs) -> Result<Option<Packed>, Error> {
     let layout = inputs.layout(Keep::All)?;
-    let payload = match inline(&layout)? {
-        Some(payload) => payload,
-        None => Payload::Blob(pack::seal_into(
-            layout.manifest.len(),
-            &|bytes, at| layout.read_at(bytes, at),
-            spool,
-        )?),
-    };
+    let Some(payload) = read_inline(&layout)? else { return Ok(None) };
+    let has_metadata = inputs.layout(Keep::Nothing)?.manifest.head() != layout.manifest.head();
+    let plain = has_metadata.then(|| contents(inputs)).transpose()?;
     if let Some(path) = inputs.unsettled()
         && content(&layout, &[])? != payload.content()
     {
-        return Err(Error::Changed(path.into()));
+        return Err(Error::Changed(path));
     }
-    inputs.check_unchanged().map(|()| payload)
+    inputs.check_unchanged().map(|()| Some(Packed { payload, plain }))
 }
 
-/// Whether `blob` holds just these inputs. Blocks.
-pub fn are_all_of(inputs: &Inputs, blob: &Blob) -> Result<bool, Error> {
+/// Syncs a file for each segment in `spool`, which the caller deletes, also after an error. A
+/// segment that one of the `other_spools` has is not sealed again. Blocks.
+pub fn seal(
+    inputs: &Inputs,
+    sealer: &Sealer,
+    spool: &dyn Folder,
+    other_spools: &[PathBuf],
+) -> Result<Packed, Error> {
     let layout = inputs.layout(Keep::All)?;
-    let is_same = layout.manifest.len() == blob.len && hashes(&layout, &[])? == blob.chunks;
-    inputs.check_unchanged().map(|()| is_same)
-}
-
-/// Whether `blob` holds just these inputs, and `spool` still holds all of `blob`. Blocks.
-pub fn are_in(inputs: &Inputs, blob: &Blob, spool: &Path) -> Result<bool, Error> {
-    let is_same = are_all_of(inputs, blob)?;
-    let Some(file) = PieceFile::open(spool, blob.id).ok().filter(|_| is_same) else {
-        return Ok(false);
-    };
-    Ok(runs(0..Shape::of(blob)?.pieces()).all(|run| {
-        file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
-    }))
-}
-
-/// The contents that `payload`, which holds these inputs, would have with no metadata, and with
-/// the execute bits alone. `None` if it has no metadata. Blocks.
-pub fn plain(inputs: &Inputs, payload: &Payload) -> Result<Option<[Hash; 2]>, Error> {
-    let [bare, with_bits, all] =
-        [Keep::Nothing, Keep::ExecuteBits, Keep::All].map(|keep| inputs.layout(keep));
-    let (bare, with_bits, all) = (bare?, with_bits?, all?);
-    if bare.manifest.head() == all.manifest.head() {
-        return Ok(None);
+    let spans = Vec::from_iter(layout.manifest.chunks());
+    let threads = THREADS.min(Shape { len: layout.manifest.len() }.chunks());
+    let hash_all =
+        |layout: &Layout| pack::each(spans.len(), threads, |at| hash_span(layout, &spans[at]));
+    let (hashes, head) = (hash_all(&layout)?, Hash::of(layout.manifest.head()));
+    // Two listings of a million names would take too much memory.
+    drop(layout);
+    // Homes and key ledgers know work by its digest as an archive, so a tree's own will not do.
+    let plain = Some(contents(inputs)?);
+    let layout = inputs.layout(Keep::All)?;
+    if Hash::of(layout.manifest.head()) != head {
+        return Err(Error::Inputs("their folders were moved while they were being read".into()));
     }
-    // Execute bits move no contents, so they change only the chunks that hold the listing.
-    let known = match payload {
-        Payload::Blob(blob) if with_bits.manifest.head() == all.manifest.head() => &blob.chunks,
-        _ => &hashes(&with_bits, &[])?,
-    };
-    let contents = [content(&bare, known)?, content(&with_bits, known)?];
-    inputs.check_unchanged().map(|()| Some(contents))
+    let tables = cuts::tables(sealer, &layout.manifest, &hashes);
+    let draft = sealer.draft(0, &layout.manifest, &hashes, &Vec::from_iter(&tables))?;
+    let starts: HashMap<_, _> = hashes.iter().zip(spans.iter().map(|span| span.start)).collect();
+    let tables: HashMap<_, _> = tables.iter().map(|table| (table.segment, table)).collect();
+    // Each gives the number of chunks that it has read for a second time.
+    let reread = pack::each(draft.tree.segments.len(), threads, |at| {
+        let segment = draft.tree.segments[at];
+        let blob = sealer.blob(segment);
+        if link(&blob, spool, other_spools)? {
+            return Ok(0);
+        }
+        let file = PieceFile::new(spool.create(&blob.id.to_string()).at(spool.path())?, blob.id);
+        let store = |pieces: &[Piece]| file.write(pieces, Access::Direct).at(spool.path());
+        if let Some(table) = tables.get(&segment) {
+            let start = |chunk: usize| starts[&table.chunks[chunk].0];
+            let read = |chunk, bytes: &mut [u8]| layout.read_at(bytes, start(chunk));
+            if let Sealed::Changed(chunk) = sealer.seal(table, read, store)? {
+                return Err(Error::Changed(layout.source_at(start(chunk))));
+            }
+        } else {
+            draft.seal_pages(store)?;
+        }
+        file.file.sync().at(spool.path())?;
+        Ok(tables.get(&segment).map_or(0, |table| table.chunks.len()))
+    })?;
+    spool.sync_names().at(spool.path())?;
+    if let Some(path) = inputs.unsettled()
+        && reread.into_iter().sum::<usize>().min(starts.len()) < hashes.len()
+        && hash_all(&layout)? != hashes
+    {
+        return Err(Error::Changed(path));
+    }
+    inputs.check_unchanged()?;
+    Ok(Packed { payload: Payload::Tree(draft.tree.into()), plain })
 }
 
-/// What [`plain`] would give once they were packed, or else the payload's own content twice. Blocks.
+/// The digests that they have as one archive: with no metadata, and with the execute bits alone. Blocks.
 pub fn contents(inputs: &Inputs) -> Result<[Hash; 2], Error> {
-    let (bare, with_bits) = (inputs.layout(Keep::Nothing)?, inputs.layout(Keep::ExecuteBits)?);
-    let known = hashes(&with_bits, &[])?;
-    let contents = [content(&bare, &known)?, content(&with_bits, &known)?];
+    let layout = inputs.layout(Keep::ExecuteBits)?;
+    let known = hashes(&layout, &[])?;
+    let with_bits = content(&layout, &known)?;
+    // One of a million names is large.
+    drop(layout);
+    let contents = [content(&inputs.layout(Keep::Nothing)?, &known)?, with_bits];
     inputs.check_unchanged().map(|()| contents)
 }
 
-fn inline(layout: &Layout) -> Result<Option<Payload>, Error> {
+/// Returns whether another spool had an intact copy, which this one now shares.
+fn link(blob: &Blob, spool: &dyn Folder, other_spools: &[PathBuf]) -> Result<bool, Error> {
+    let name = blob.id.to_string();
+    let mut others = other_spools.iter().take(SEARCHED_SPOOLS);
+    if !others.any(|other| spool.link(&other.join(&name), &name).is_ok()) {
+        return Ok(false);
+    }
+    let is_intact = spool.open(&name).is_ok_and(|file| {
+        let file = PieceFile::new(file, blob.id);
+        runs(0..Shape { len: blob.len }.pieces()).all(|run| {
+            file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
+        })
+    });
+    if is_intact { Ok(true) } else { spool.remove(&name).at(spool.path()).map(|()| false) }
+}
+
+fn hash_span(layout: &Layout, span: &Range<u64>) -> Result<Hash, Error> {
+    let shape = Shape { len: span.end - span.start };
+    hash_chunk(shape, 0, |bytes, offset| layout.read_at(bytes, span.start + offset))
+}
+
+fn read_inline(layout: &Layout) -> Result<Option<Payload>, Error> {
     pack::inline(layout.manifest.len(), &|bytes, offset| layout.read_at(bytes, offset))
 }
 
 fn content(layout: &Layout, known: &[Hash]) -> Result<Hash, Error> {
-    if let Some(payload) = inline(layout)? {
+    if let Some(payload) = read_inline(layout)? {
         return Ok(payload.content());
     }
     // A blob's content does not depend on its key.
@@ -96,7 +148,7 @@ fn content(layout: &Layout, known: &[Hash]) -> Result<Hash, Error> {
 fn hashes(layout: &Layout, known: &[Hash]) -> Result<Vec<Hash>, Error> {
     let shape = Shape { len: layout.manifest.len() };
     let listing_chunks = layout.manifest.head().len().div_ceil(CHUNK_BYTES) as u32;
-    pack::each_chunk(shape, HASHING_THREADS, |chunk| match known.get(chunk as usize) {
+    pack::each_chunk(shape, THREADS, |chunk| match known.get(chunk as usize) {
         Some(&hash) if chunk >= listing_chunks => Ok(hash),
         _ => hash_chunk(shape, chunk, |bytes, offset| layout.read_at(bytes, offset)),
     })

@@ -1,97 +1,79 @@
-//! Reads parts of a remote archive into memory, a few verified chunks at a time.
+//! Reads parts of a remote payload into memory, a few verified chunks at a time.
 
-use sealrun_archive::{Error, Header, Manifest};
-use sealrun_protocol::{
-    Hash,
-    blob::{PIECES_PER_CHUNK, Shape},
-    job::{Blob, Part},
-    limits::{CHUNK_BYTES, PIECE_BYTES},
-};
+use sealrun_archive::Error;
 use sealrun_transfer::{
     fetch::{Fetch, Sink},
-    pieces::{Piece, pieces},
-    seal::Opener,
+    pieces::{Piece, Pieces},
+    reading::{Listing, Load, Loading, Package},
 };
 use std::{
+    collections::BTreeMap,
+    mem,
     ops::Range,
     sync::{Arc, Mutex},
 };
 
-const CHUNKS_AT_ONCE: u32 = 4;
-/// Enough for any listing.
-const LONGEST_PART: u64 = 5 * CHUNK_BYTES as u64;
+const PARTS_AT_ONCE: usize = 4;
+/// Enough for a blob's longest listing.
+const MAX_KEPT_PIECES: usize = 160;
+
+/// Pulls the pieces that a [`Loading`] needs.
+pub struct Remote<F> {
+    pub fetch: Fetch,
+    /// What has been pulled, if that is kept: a blob's listing shares its pieces with its files.
+    pub kept: Option<BTreeMap<u32, bytes::Bytes>>,
+    /// Pulled with the next load, and kept.
+    pub ahead: Pieces,
+    /// Gets [`Fetch::received`].
+    progress: F,
+}
 
 pub struct Reader {
-    fetch: Fetch,
-    opener: Arc<Opener>,
+    pub listing: Listing,
+    pub remote: Remote<fn(u64)>,
+    package: Arc<Package>,
     /// The stretch that was fetched last, and its offset.
     loaded: Vec<u8>,
     start: u64,
 }
 
-/// Fetches the pieces that hold the manifest, and returns their plaintext too. As with [`load`],
-/// no hash has vouched for them yet. A blob of one chunk comes whole, which saves a trip.
-/// `progress` gets [`Fetch::received`].
-pub async fn manifest(
-    fetch: &mut Fetch,
-    opener: &Arc<Opener>,
-    mut progress: impl FnMut(u64),
-) -> Result<(Arc<Manifest>, Vec<u8>), Error> {
-    let first = if opener.shape.chunks() == 1 { opener.shape.pieces() } else { 1 };
-    let (len, mut head) = (opener.shape.len, load(fetch, opener, 0..first, &mut progress).await?);
-    let extent = Shape { len: len.min(Header::decode(&head)?.manifest_len() as u64) };
-    head.extend(load(fetch, opener, first..extent.pieces().max(first), progress).await?);
-    Ok((Manifest::decode(&head, len)?.into(), head))
+impl<F> Remote<F> {
+    pub fn new(fetch: Fetch, package: &Package, progress: F) -> Self {
+        let kept = package.payload.blob().map(|_| BTreeMap::new());
+        Self { fetch, kept, ahead: Pieces::new(), progress }
+    }
 }
 
-/// Fetches a range of pieces and returns their plaintext. Each is authentic, but a chunk's hash
-/// is checked only once `opener` has seen all of it.
-async fn load(
-    fetch: &mut Fetch,
-    opener: &Arc<Opener>,
-    range: Range<u32>,
-    mut progress: impl FnMut(u64),
-) -> Result<Vec<u8>, Error> {
-    let start = opener.shape.span(range.clone()).start;
-    let bytes = Arc::new(Mutex::new(vec![0; opener.shape.bytes_in(range.clone())]));
-    let (opener, into) = (opener.clone(), bytes.clone());
-    let sink: Sink = Arc::new(move |batch: &[Piece]| {
-        opener.open(batch, |_, plain, offset| {
-            let mut bytes = into.lock().expect("no panic under this lock");
-            bytes[(offset - start) as usize..][..plain.len()].copy_from_slice(plain);
-            Ok(())
-        })
-    });
-    fetch.run(&pieces(range), sink, |_, received| progress(received)).await?;
-    Ok(std::mem::take(&mut bytes.lock().expect("no panic under this lock")))
+impl<F: FnMut(u64) + Send> Load for Remote<F> {
+    async fn fill(&mut self, loading: &Arc<Loading>, mut wanted: Pieces) -> Result<(), Error> {
+        let at_hand = self.kept.iter().flatten().filter(|it| wanted.contains(it.0));
+        self.fetch.at_hand = at_hand.map(|(&index, sealed)| (index, sealed.clone())).collect();
+        wanted.extend(mem::take(&mut self.ahead));
+        let (loading, kept) = (loading.clone(), Arc::new(Mutex::new(self.kept.take())));
+        let keep = kept.clone();
+        let sink: Sink = Arc::new(move |batch: &[Piece]| {
+            let bad = loading.store(batch)?;
+            if let Some(kept) = &mut *keep.lock().expect("no panic under this lock") {
+                let good = batch.iter().filter(|piece| !bad.contains(&piece.0)).cloned();
+                kept.extend(good.take(MAX_KEPT_PIECES - kept.len()));
+            }
+            Ok(bad)
+        });
+        self.fetch.run(&wanted, sink, |_, received| (self.progress)(received)).await?;
+        self.kept = kept.lock().expect("no panic under this lock").take();
+        Ok(())
+    }
 }
 
 impl Reader {
-    pub fn new(fetch: Fetch, blob: &Blob) -> Result<Self, Error> {
-        Ok(Self { fetch, opener: Opener::new(blob)?.into(), loaded: Vec::new(), start: 0 })
-    }
-
-    pub async fn manifest(&mut self) -> Result<Manifest, Error> {
-        let len = self.opener.shape.len;
-        let header = Header::decode(&self.bytes(0..len.min(Header::BYTES as u64)).await?)?;
-        Manifest::decode(&self.bytes(0..len.min(header.manifest_len() as u64)).await?, len)
-    }
-
-    /// What an excerpt vouches for at `start`. It fetches no more than the pieces that hold it.
-    pub async fn part(&mut self, start: u64, part: &Part) -> Result<Vec<u8>, Error> {
-        let (len, hash) = match *part {
-            Part::Bytes(ref bytes) => return Ok(bytes.clone()),
-            Part::Hashed(len, hash) => (len, hash),
-        };
-        let end = start.saturating_add(len);
-        if end > self.opener.shape.len || len > LONGEST_PART {
-            return Err(Error::Malformed("the outcome's excerpt is too long"));
-        }
-        let range = (start / PIECE_BYTES as u64) as u32..Shape { len: end }.pieces();
-        let pieces = load(&mut self.fetch, &self.opener, range, drop).await?;
-        let bytes = &pieces[start as usize % PIECE_BYTES..][..len as usize];
-        let wrong = Error::Mismatch((start / CHUNK_BYTES as u64) as u32);
-        (Hash::of(bytes) == hash).then(|| bytes.into()).ok_or(wrong)
+    pub async fn open(
+        fetch: Fetch,
+        package: &Arc<Package>,
+        filter: &sealrun_archive::Filter,
+    ) -> Result<Self, Error> {
+        let mut remote = Remote::new(fetch, package, drop as fn(u64));
+        let listing = Listing::read(package, filter, &mut remote).await?;
+        Ok(Self { listing, remote, package: package.clone(), loaded: Vec::new(), start: 0 })
     }
 
     pub async fn bytes(&mut self, span: Range<u64>) -> Result<Vec<u8>, Error> {
@@ -104,7 +86,7 @@ impl Reader {
         Ok(all)
     }
 
-    /// Passes `span`, which must lie inside the archive, to `take` in order.
+    /// Passes `span`, which must lie inside one member, to `take` in order.
     pub async fn read(
         &mut self,
         mut span: Range<u64>,
@@ -112,12 +94,12 @@ impl Reader {
     ) -> Result<(), Error> {
         while !span.is_empty() {
             if !(self.start..self.start + self.loaded.len() as u64).contains(&span.start) {
-                let first = (span.start / CHUNK_BYTES as u64) as u32;
-                let end = Shape { len: span.end }.chunks().min(first + CHUNKS_AT_ONCE);
-                let range = first * PIECES_PER_CHUNK..self.opener.shape.pieces_of(end - 1).end;
-                self.loaded = Vec::new();
-                self.start = self.opener.shape.span(range.clone()).start;
-                self.loaded = load(&mut self.fetch, &self.opener, range, drop).await?;
+                let parts = self.listing.parts(span.clone());
+                let parts = parts[..parts.len().min(PARTS_AT_ONCE)].to_vec();
+                (self.loaded, self.start) = (Vec::new(), parts[0].offset);
+                // Keeping so much would double what a reader holds.
+                self.remote.kept.take_if(|_| parts.len() == PARTS_AT_ONCE);
+                self.loaded = Loading::run(&self.package, parts, &mut self.remote).await?;
             }
             let rest = &self.loaded[(span.start - self.start) as usize..];
             let part = &rest[..(rest.len() as u64).min(span.end - span.start) as usize];

@@ -132,3 +132,24 @@ fn a_client_that_is_held_back_sleeps() {
     while pair.core.poll_command(pair.now).is_some() {}
     assert!(pair.core.poll_timeout() > Some(pair.now.tick));
 }
+
+#[test]
+fn no_probe_goes_ahead_of_a_backlog_that_waits_for_the_outbox_to_be_read() {
+    let (mut pair, _) = after_outage(1, 1200);
+    pair.core.share_outbox();
+    pair.run(1);
+    let calls = pair.calls;
+    pair.core.handle_link(&LinkEvent::GoAhead, pair.now);
+    assert!(pair.core.poll_command(pair.now).is_none() && pair.core.awaits_news());
+    pair.core.note_news_read();
+    pair.run_for(pair.delay * 3);
+    assert_eq!((pair.submits(), pair.calls - calls), (10, 1));
+}
+
+#[test]
+fn a_client_names_its_worker_to_follow_only_while_its_link_is_down() {
+    let (mut pair, _) = after_outage(1, 5);
+    assert_eq!(pair.core.worker_to_follow(), None);
+    pair.core.handle_link(&LinkEvent::Down("lost".into()), pair.now);
+    assert_eq!(pair.core.worker_to_follow(), Some(pair.draft(0).worker));
+}

@@ -122,6 +122,21 @@ fn a_job_that_the_worker_lacks_is_sent_again_unchanged() {
 }
 
 #[test]
+fn a_long_sweep_opens_its_window_until_an_outage() {
+    let mut pair = Pair::new(7);
+    pair.submit_many(20_000);
+    pair.run_for(pair.delay * 8);
+    assert!(pair.submits() > 6 * 1024, "{} in four round trips", pair.submits());
+    for event in [LinkEvent::Down("lost".into()), LinkEvent::Outage] {
+        pair.core.handle_link(&event, pair.now);
+    }
+    pair.run(1200);
+    pair.core.handle_link(&LinkEvent::Up, pair.now);
+    pair.run(1);
+    assert_eq!(pair.backlogs[0], 1024 + 4);
+}
+
+#[test]
 fn a_busy_worker_is_asked_gently_and_a_cancel_goes_first() {
     let mut pair = Pair::new(7);
     pair.busy = true;

@@ -227,10 +227,12 @@ impl Pair {
                     (self.now.wall_ms + self.clock_ahead_ms, Some(GrantId([1; 16])));
                 let (epoch, mirrors) = (self.epoch, self.mirrors.clone());
                 let card = Card {
+                    load: None,
                     epoch,
                     time_ms,
                     grant,
                     mirrors,
+                    takes_replacements: None,
                     wants_keys: false,
                     waiting: None,
                     fleet: None,

@@ -45,6 +45,9 @@ const LEAST_GRACE: Duration = Duration::from_millis(25);
 const LONGEST_GRACE: Duration = Duration::from_millis(200);
 /// A witness is sent what it lacks this long after the commit, so that many entries share a datagram.
 const WITNESS_LAG: Duration = Duration::from_secs(1);
+/// The same in a rush, while it lacks so few entries that it could stand in just as soon.
+const WITNESS_LAG_IN_A_RUSH: Duration = Duration::from_secs(5);
+const FEW_ENTRIES: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Feed {
@@ -285,7 +288,13 @@ impl Feed {
             return None;
         }
         let since = *follower.owed_since.get_or_insert(peers.clock.now());
-        let lag = if is_resting { WITNESS_LAG } else { Duration::ZERO };
+        let lag = match is_resting {
+            true if peers.is_rush && committed - follower.next < FEW_ENTRIES => {
+                WITNESS_LAG_IN_A_RUSH
+            }
+            true => WITNESS_LAG,
+            false => Duration::ZERO,
+        };
         let is_due = peers.clock.reached(follower.rest_until.max(since + lag));
         (is_due && !peers.is_silent(member.address) && follower.has_window(committed, 100))
             .then_some(follower.next)
@@ -382,9 +391,14 @@ impl Follower {
     fn can_hold(&self, address: Address, peers: &Peers) -> bool {
         let Some(peer) = peers.get(address) else { return false };
         let trip = peer.round_trip().unwrap_or_default();
+        let (grace, is_gone) = match peers.is_rush {
+            true => {
+                ((trip * 2).clamp(LONGEST_GRACE, witness::UNEVENNESS_OF_A_RUSH), peer.is_silent())
+            }
+            false => ((trip / 2).clamp(LEAST_GRACE, LONGEST_GRACE), peer.is_overdue()),
+        };
         let is_late = |oldest: &Flight| {
             let due = oldest.overtaken_at.map(|at| at.max(oldest.sent_at + trip));
-            let grace = (trip / 2).clamp(LEAST_GRACE, LONGEST_GRACE);
             due.is_some_and(|due| peers.clock.reached(due + grace))
         };
         let has_room = peer.state.as_ref().is_some_and(|state| !state.short_of_space);
@@ -392,7 +406,7 @@ impl Follower {
         let lacks_results = self.last_refusal.0 > self.acknowledged;
         has_room
             && !lacks_results
-            && !peer.is_overdue()
+            && !is_gone
             && self.setbacks <= 1
             && !self.flights.front().is_some_and(is_late)
     }

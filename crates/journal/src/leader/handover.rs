@@ -126,12 +126,16 @@ impl Leader {
         }
         let is_sound = |m: &Member| follows(m) && !self.is_doubted(m, mirrors);
         let is_willing = |m: &Member| is_sound(m) && !mirrors.proposer.has_balked(m.address);
-        if has_majority(members, is_willing) && self.witnesses(manifest, mirrors).is_empty() {
+        if has_majority(members, is_willing)
+            && manifest.satisfies_pins(mirrors, is_willing)
+            && self.witnesses(manifest, mirrors).is_empty()
+        {
             return Some(members.iter().filter(|m| is_willing(m)).collect());
         }
         let is_quorum = has_majority(members, is_sound)
             || members.iter().all(|m| follows(m) || self.is_lost(m, mirrors));
-        is_quorum.then(|| members.iter().filter(|m| follows(m)).collect())
+        (is_quorum && manifest.satisfies_pins(mirrors, follows))
+            .then(|| members.iter().filter(|m| follows(m)).collect())
     }
 
     /// Ends a change that an earlier release left joint, once both sets have the record of this term.

@@ -107,7 +107,10 @@ impl Leader {
         if mirrors.own_may_be_old && has_majority(members, |m| !self.is_lost(m, mirrors)) {
             return None;
         }
-        let better = placement::improve(members, mirrors, self.ballot.term);
+        // Until its hosts have all named their mirrors, a shared log stays where it is.
+        let may_choose = manifest.pins.is_none() || mirrors.has_hosts;
+        let better =
+            may_choose.then(|| placement::improve(members, mirrors, self.ballot.term)).flatten();
         let fit = |m: &Member| {
             mirrors.peers.is_answering(m.address)
                 && !placement::is_unfit(mirrors, m.address, self.ballot.term)

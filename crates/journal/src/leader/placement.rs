@@ -35,7 +35,9 @@ fn onto_own(kept: &mut Vec<&Member>, mirrors: &mut Mirrors, term: u64) -> Option
     let mut added: Vec<Member> = absent.filter_map(|own| mirrors.own_member(own)).collect();
     added.iter().for_each(|mirror| mirrors.peers.watch(mirror));
     added.retain(|mirror| !is_unfit(mirrors, mirror.address, term));
-    (kept.len() + added.len() > mirrors.own().count() / 2).then_some(added)
+    // Two hosts alone could not take over from each other.
+    let (size, all) = (kept.len() + added.len(), mirrors.own().count());
+    (size == all || size > all / 2 && !mirrors.has_hosts).then_some(added)
 }
 
 fn among_nodes(

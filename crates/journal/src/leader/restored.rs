@@ -95,6 +95,7 @@ impl Leader {
         let note = |members: Vec<&Member>, noted: &Option<_>| {
             let is_due =
                 noted.is_some() || members.iter().any(|m| mirrors.peers.is_silent(m.address));
+            let is_due = is_due && manifest.pins.is_none();
             (is_due && !members.is_empty()).then(|| members.iter().map(|it| it.address).collect())
         };
         let awaited = note(self.awaited(&manifest, mirrors), &manifest.awaited);

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// A member is slow if its round trip is twice any other's, and this much more.
 const SLOW_MARGIN: Duration = Duration::from_millis(50);
+/// The nodes' queues then differ by this much, and a third copy of each result would lengthen them.
+pub(super) const UNEVENNESS_OF_A_RUSH: Duration = Duration::from_millis(600);
 
 /// Prefers one that would hold commits up, then one whose node the bytes would not cross anyway.
 pub(super) fn choose(
@@ -20,6 +22,7 @@ pub(super) fn choose(
     mirrors: &Mirrors,
 ) -> Option<Address> {
     let round_trip = |m: &Member| mirrors.peers.get(m.address).and_then(|peer| peer.round_trip());
+    let margin = if mirrors.peers.is_rush { UNEVENNESS_OF_A_RUSH } else { SLOW_MARGIN };
     let merit = |member: &&&Member| {
         let others = members.iter().filter(|other| other.address != member.address);
         let usual = others.filter_map(|other| round_trip(other)).max().unwrap_or_default();
@@ -27,7 +30,7 @@ pub(super) fn choose(
         let is_on = |id: Option<u64>| id.is_some() && id == node.and_then(|node| node.id);
         (
             !can_hold(member),
-            round_trip(member) > Some(usual * 2 + SLOW_MARGIN),
+            round_trip(member) > Some(usual * 2 + margin),
             !is_on(mirrors.directory.here),
             !is_on(mirrors.peers.unsent.sole_node()),
             mirrors.peers.is_rush && !is_on(mirrors.directory.beside),

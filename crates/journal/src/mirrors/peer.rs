@@ -143,10 +143,10 @@ impl Peer {
         })
     }
 
-    pub(super) fn strike(&mut self, now: Duration) {
+    pub(super) fn strike(&mut self, now: Duration, is_rush: bool) {
         self.strikes = self.strikes.saturating_add(1);
         let since = *self.silent_since.get_or_insert(now);
-        self.is_excused = now < self.rush_ends_at && now < since + SILENCE_IN_A_RUSH;
+        self.is_excused = (is_rush || now < self.rush_ends_at) && now < since + SILENCE_IN_A_RUSH;
         (self.deadline, self.current) = (None, false);
     }
 

@@ -160,7 +160,7 @@ impl Peers {
     pub fn expire(&mut self) {
         for peer in self.peers.values_mut() {
             if peer.deadline.is_some_and(|deadline| self.clock.reached(deadline)) {
-                peer.strike(self.clock.now());
+                peer.strike(self.clock.now(), self.is_rush);
             }
         }
     }

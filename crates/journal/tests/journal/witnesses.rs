@@ -229,3 +229,33 @@ fn a_rebuilt_worker_waits_for_a_holder_and_does_without_only_once_both_are_lost(
     assert_eq!(world.payloads(0).iter().filter(|it| *it == "payload").count(), seqs.len());
     assert!(results(&mut world, &seqs).iter().all(Option::is_none));
 }
+
+#[test]
+fn in_a_rush_the_witness_stands_in_for_a_silent_holder_and_not_for_a_longer_queue() {
+    for (queueing, stands_in) in [(700 * MS, false), (60 * SECOND, true)] {
+        let (mut world, _) = with_results(3);
+        world.nodes.iter_mut().for_each(|node| node.queueing = 300 * MS);
+        world.tell(0, LinkEvent::Rush(true));
+        (0..30).for_each(|_| _ = commit(&mut world, vec![Attached::New(result(0))]));
+        let (holder, before, began) = (by_size(&world)[2], world.uplink_results, world.now);
+        world.nodes[holder].queueing = queueing;
+        commit(&mut world, vec![Attached::New(result(COUNT))]);
+        assert_eq!(world.uplink_results - before > 1, stands_in);
+        assert!(world.now - began < 1300 * MS, "{:?}", world.now - began);
+    }
+}
+
+#[test]
+fn in_a_rush_the_witness_waits_longer_for_a_few_entries_than_for_many() {
+    for (entries, waits) in [(3, true), (20, false)] {
+        let (mut world, _) = with_results(3);
+        let lags =
+            |world: &mut World| world.journal(0).status().mirrors.iter().any(|it| it.lag > 0);
+        world.tell(0, LinkEvent::Rush(true));
+        (0..entries).for_each(|_| _ = commit(&mut world, vec![Attached::New(result(0))]));
+        world.run_for(2 * SECOND);
+        assert_eq!(lags(&mut world), waits);
+        world.run_for(4 * SECOND);
+        assert!(!lags(&mut world));
+    }
+}

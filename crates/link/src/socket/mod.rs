@@ -56,6 +56,11 @@ impl Socket {
         Self { transport, role, reader, out: Vec::new(), written: 0, closing: false }
     }
 
+    /// Sends the `response` to an upgrade with the first messages.
+    pub fn answering(transport: Box<dyn Transport>, read: &[u8], response: Vec<u8>) -> Self {
+        Self { out: response, ..Self::new(transport, read, Role::Server) }
+    }
+
     /// Sends the upgrade `request` with the first messages, to a server that is sure to accept it.
     pub(crate) fn behind(transport: Box<dyn Transport>, request: Vec<u8>) -> Self {
         let mut socket = Self { out: request, ..Self::new(transport, &[], Role::Client) };

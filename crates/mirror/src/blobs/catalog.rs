@@ -4,9 +4,14 @@
 //! that was promised to it survives a restart.
 
 use super::{
-    Gate, Limits, lock,
+    Gate, Limits,
+    inputs::Suppliers,
+    line::{Line, Room},
+    lock,
     marks::{SPARE, WAS_WHOLE},
+    moments::Moments,
     readers,
+    rereads::Reading,
 };
 use sealrun_protocol::{
     Address, BlobId,
@@ -18,7 +23,7 @@ use sealrun_transfer::{
     piece_file::{PieceFile, SLOT_BYTES},
     pieces::{Pieces, covers, pieces},
     stored::{self, Stored},
-    wire::{Item, Readers},
+    wire::{Item, Need, Readers, Turn},
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -44,9 +49,12 @@ pub struct Catalog {
     pub repairs: BTreeSet<Key>,
     /// Workers that have moved away, and whose blobs here are to go.
     pub given_up: BTreeSet<Address>,
+    pub suppliers: Suppliers,
+    pub moments: Moments,
     pub folder: Arc<dyn Folder>,
     pub damaged: Arc<Mutex<Damaged>>,
     limits: Limits,
+    line: Line,
     entries: BTreeMap<Key, Entry>,
     /// Each tray's worker, and the inputs that may be stored in it, with their pieces.
     trays: BTreeMap<Address, (Address, BTreeMap<BlobId, u32>)>,
@@ -81,6 +89,8 @@ pub struct Held {
     known: Arc<Mutex<Known>>,
     /// Locked while the file of its readers changes.
     pub naming: Arc<Mutex<()>>,
+    /// The last request to read this blob alone.
+    pub reread: Arc<Mutex<Option<Reading>>>,
 }
 
 /// What a blob's file was last known to hold, for callers that must not wait for the disk.
@@ -121,9 +131,12 @@ impl Catalog {
             gate,
             repairs: BTreeSet::new(),
             given_up: BTreeSet::new(),
+            suppliers: Suppliers::default(),
+            moments: Moments::default(),
             folder,
             damaged: Arc::default(),
             limits,
+            line: Line::default(),
             entries,
             trays,
             usage,
@@ -240,7 +253,7 @@ impl Catalog {
         }
     }
 
-    fn is_named(&self, (tray, blob): Key, pieces: u32) -> bool {
+    pub fn is_named(&self, (tray, blob): Key, pieces: u32) -> bool {
         self.trays.get(&tray).and_then(|tray| tray.1.get(&blob)).is_some_and(|&most| pieces <= most)
     }
 
@@ -304,15 +317,42 @@ impl Catalog {
         let room = if is_repair { self.room_for_repairs(worker, now).max(room) } else { room };
         let fits = (!is_tray(&worker) || self.is_named(key, item.count))
             && needed <= room
+            && (is_repair || !self.is_out_of_turn(worker, needed, now))
             && self.worker_of(worker).is_some_and(|it| self.gate.admits(it, charge) || is_repair);
         if take || !fits {
             self.repairs.remove(&key);
         }
         if fits && take {
+            self.line.note_admitted(worker, needed);
             self.insert(key);
             self.change(key, |entry| entry.promised = bytes(item.count));
         }
         fits
+    }
+
+    /// Gives a worker whose result lacks room a place in the line, or keeps it there.
+    pub fn queue(&mut self, worker: Address, need: Need, now: Duration) -> Turn {
+        let need = Need { holds: need.holds.min(self.used_by(worker)), ..need };
+        // A stranger must not make others give way.
+        let institute = self.gate.institute(worker);
+        if institute.is_some() || self.used_by(worker) > 0 || self.gate.admits(worker, 0) {
+            self.line.join(worker, institute, need, now);
+        }
+        let ahead = self.line.ahead_of(worker, now).map(|first| self.with_room(first, now));
+        let own = self.with_room(worker, now);
+        let turn = self.line.turn(own, ahead);
+        tracing::debug!(%worker, ?need, ?turn, spare = own.1.disk, "a result waits for room");
+        turn
+    }
+
+    fn is_out_of_turn(&mut self, worker: Address, bytes: u64, now: Duration) -> bool {
+        let ahead = self.line.ahead_of(worker, now).map(|first| self.with_room(first, now));
+        ahead.and_then(|ahead| self.line.leaves_short(worker, bytes, ahead)) == Some(true)
+    }
+
+    fn with_room(&mut self, worker: Address, now: Duration) -> (Address, Room) {
+        let own = self.limits.quota_bytes.saturating_sub(self.used_by(worker));
+        (worker, Room { disk: self.spare_bytes(now), institute: self.gate.room(worker), own })
     }
 
     /// False once something else has taken room that was promised. The journals need what is left,
@@ -361,7 +401,7 @@ impl Catalog {
     fn insert(&mut self, (worker, blob): Key) {
         let folder = self.folder_of(worker);
         self.entries.entry((worker, blob)).or_insert_with(|| {
-            let (known, naming) = <(Arc<Mutex<Known>>, _)>::default();
+            let (known, naming, reread) = <(Arc<Mutex<Known>>, _, _)>::default();
             let (shared, damaged, beside) = (known.clone(), self.damaged.clone(), folder.clone());
             let stored = Stored::in_folder(folder.clone(), blob, move |it| {
                 let has_broken = lock(&shared).update((worker, blob), it.held, &mut lock(&damaged));
@@ -369,8 +409,16 @@ impl Catalog {
                     let _ = WAS_WHOLE.set(&*beside, blob);
                 }
             });
-            let held =
-                Held { stored, readers: None, wants_spare: false, folder, blob, known, naming };
+            let held = Held {
+                stored,
+                readers: None,
+                wants_spare: false,
+                folder,
+                blob,
+                known,
+                naming,
+                reread,
+            };
             Entry { held, promised: 0, written: 0, is_idle: false }
         });
     }
@@ -457,7 +505,7 @@ impl Known {
 
 impl Limits {
     fn margin_on(&self, disk: Capacity) -> u64 {
-        self.min_free_bytes.min(disk.size / 20)
+        self.min_free_bytes.min(disk.size / 20).max(self.floor_bytes)
     }
 }
 

@@ -13,6 +13,7 @@ pub struct Gate {
     registers: Arc<dyn Fn(Address) -> bool + Send + Sync>,
     release: Arc<dyn Fn(Address) + Send + Sync>,
     charge: Arc<Charge>,
+    institute: Arc<dyn Fn(Address) -> Option<String> + Send + Sync>,
 }
 
 type Charge = dyn Fn(Address, &str) + Send + Sync;
@@ -26,6 +27,7 @@ impl Gate {
             registers: Arc::new(|_| true),
             release: Arc::new(drop),
             charge: Arc::new(|_, _| {}),
+            institute: Arc::new(|_| None),
         }
     }
 
@@ -52,6 +54,18 @@ impl Gate {
     /// `charge` is told the institute of each worker whose log comes from other mirrors.
     pub fn with_charge(self, charge: impl Fn(Address, &str) + Send + Sync + 'static) -> Self {
         Self { charge: Arc::new(charge), ..self }
+    }
+
+    /// Workers with the same `institute` share their room.
+    pub fn with_institutes(
+        self,
+        institute: impl Fn(Address) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        Self { institute: Arc::new(institute), ..self }
+    }
+
+    pub fn institute(&self, worker: Address) -> Option<String> {
+        (self.institute)(worker)
     }
 
     pub fn charge(&self, worker: Address, institute: &str) {

@@ -9,7 +9,10 @@ mod catalog;
 mod copier;
 mod copies;
 mod gate;
+mod inputs;
+mod line;
 mod marks;
+mod moments;
 mod readers;
 mod rereads;
 mod server;
@@ -48,6 +51,8 @@ pub struct Limits {
     pub quota_bytes: u64,
     /// Left free for journals, or a twentieth of the disk if that is less.
     pub min_free_bytes: u64,
+    /// Left free on the smallest disk, since no blob can be dropped once journals stop.
+    pub floor_bytes: u64,
 }
 
 /// One mirror's blobs. Clones share them, so that many threads can write and read at once.
@@ -68,7 +73,8 @@ pub struct Blobs {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { quota_bytes: 256 << 30, min_free_bytes: 1 << 30 }
+        // The largest inputs and the largest result fit side by side, with their sealing.
+        Self { quota_bytes: 10 << 40, min_free_bytes: 1 << 30, floor_bytes: 0 }
     }
 }
 
@@ -159,7 +165,9 @@ impl Blobs {
     /// it now and then, once the mirror has been [given](crate::Mirror::set_blobs) this store. It blocks.
     pub fn drop_unwanted(&self) -> io::Result<()> {
         let unnamed = self.catalog().unnamed();
-        unnamed.into_iter().try_for_each(|(tray, blob)| self.remove(tray, blob).map(drop))?;
+        // Jobs share inputs, so a new item may name one while the others are being deleted.
+        let mut unnamed = unnamed.into_iter().filter(|&key| !self.catalog().is_named(key, 0));
+        unnamed.try_for_each(|(tray, blob)| self.remove(tray, blob).map(drop))?;
         for (worker, blob) in std::iter::from_fn(|| self.catalog().next_given_up()) {
             self.remove(worker, blob)?;
             // The log goes next, and then nothing would delete a blob that a power cut brought back.

@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Identity, Rng,
     route::{LinkCommand, LinkEvent},
 };
-use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk};
+use sealrun_storage::{create_private_dir, folder::RealFolder, on_disk, on_thread};
 use sealrun_transfer::{
     Task, now,
     piece_file::MAX_SEALED_BYTES,
@@ -30,6 +30,8 @@ const BATCH_CALLS: usize = QUEUED_CALLS / 2;
 const LINGER: Duration = Duration::from_millis(5);
 /// How often left inputs are deleted that are no longer needed.
 const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// One that waits for the disk leaves it idle while it checks what it has read.
+const REREADERS: usize = 4;
 const LOOK_FOR_DAMAGE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -38,6 +40,7 @@ pub struct BlobServerConfig {
     /// As in [`Limits`].
     pub quota_bytes: u64,
     pub min_free_bytes: u64,
+    pub floor_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -51,16 +54,16 @@ struct News(Notify);
 
 impl BlobServerConfig {
     pub fn new(dir: PathBuf) -> Self {
-        let Limits { quota_bytes, min_free_bytes } = Limits::default();
-        Self { dir, quota_bytes, min_free_bytes }
+        let Limits { quota_bytes, min_free_bytes, floor_bytes } = Limits::default();
+        Self { dir, quota_bytes, min_free_bytes, floor_bytes }
     }
 }
 
 impl BlobServer {
     pub fn open(config: BlobServerConfig, identity: Arc<Identity>) -> io::Result<Self> {
-        let BlobServerConfig { dir, quota_bytes, min_free_bytes } = config;
+        let BlobServerConfig { dir, quota_bytes, min_free_bytes, floor_bytes } = config;
         create_private_dir(&dir)?;
-        let limits = Limits { quota_bytes, min_free_bytes };
+        let limits = Limits { quota_bytes, min_free_bytes, floor_bytes };
         let blobs = Blobs::open(RealFolder::at(dir), limits, identity)?;
         Ok(Self { blobs, news: Arc::default() })
     }
@@ -145,18 +148,6 @@ async fn drop_unwanted(blobs: Blobs) {
     }
 }
 
-async fn reread(blobs: Blobs) {
-    let news = Arc::new(News::default());
-    lock(&blobs.rereads).waker = Some(news.clone().into());
-    loop {
-        while blobs.has_rereads() {
-            let blobs = blobs.clone();
-            on_disk(move || blobs.reread_some()).await;
-        }
-        news.0.notified().await;
-    }
-}
-
 async fn write(mut writer: Writer, mut queue: mpsc::Receiver<Call>, link: LinkSender) -> io::Error {
     let mut calls = Vec::<Call>::new();
     while queue.recv_many(&mut calls, BATCH_CALLS).await > 0 {
@@ -177,6 +168,21 @@ async fn write(mut writer: Writer, mut queue: mpsc::Receiver<Call>, link: LinkSe
         }
     }
     io::Error::other("the mirror's blob store stopped")
+}
+
+async fn reread(blobs: Blobs) {
+    let (news, mut readers) = (Arc::<News>::default(), JoinSet::new());
+    lock(&blobs.rereads).waker = Some(news.clone().into());
+    for (blobs, news) in std::iter::repeat_n((blobs, news), REREADERS) {
+        readers.spawn(async move {
+            loop {
+                news.0.notified().await;
+                let blobs = blobs.clone();
+                on_thread(move || blobs.reread_some()).await;
+            }
+        });
+    }
+    readers.join_all().await;
 }
 
 /// A download reads only some pieces of a copy, so the damage that it finds may not be all.

@@ -1,7 +1,7 @@
 //! Carries out workers' orders. All that is waiting is written before any of it is synced, and
 //! each worker gets one report.
 
-use super::{Blobs, Want, lock};
+use super::{Blobs, Want, inputs::of_supplier, lock};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, BlobId, Envelope, Rng, SessionId,
@@ -18,7 +18,7 @@ use sealrun_transfer::{
     pieces::{Piece, Pieces, covers},
     stored::{Stored, Unsynced},
     wire::{
-        self, Fetch, Holding, Item, MAX_FETCHES, MAX_ORDER_ITEMS, MAX_SPANS, Moment, Order,
+        self, Fetch, Holding, Item, MAX_FETCHES, MAX_ORDER_ITEMS, MAX_SPANS, Moment, Need, Order,
         Readers, Report, Retention, Spans,
     },
 };
@@ -42,9 +42,6 @@ pub struct Writer {
     blobs: Blobs,
     sessions: Responder<()>,
     waiting: Vec<Waiting>,
-    moment: Moment,
-    /// The last order to keep each blob, as counted in `moment`.
-    kept_at: BTreeMap<(Address, BlobId), u64>,
     rng: Rng,
 }
 
@@ -62,12 +59,15 @@ pub struct Written {
     sessions: BTreeMap<SessionId, Work>,
     /// For callers whose session is unknown.
     refusals: Vec<Datagram>,
+    now: Duration,
 }
 
 /// One session's orders in a batch.
 struct Work {
     from: Route,
     worker: Address,
+    /// The caller, if that is a user who stores the worker's inputs.
+    supplier: Option<Address>,
     stamp: u64,
     list: Option<BlobId>,
     changes: BTreeMap<BlobId, Change>,
@@ -75,6 +75,7 @@ struct Work {
     unfetched: Option<Vec<BlobId>>,
     wants_digest: bool,
     reread: Option<u64>,
+    need: Option<Need>,
 }
 
 /// What those orders ask for one blob.
@@ -96,22 +97,23 @@ enum Begun {
 }
 
 impl Writer {
+    /// Make all of a mirror's writers before any of them writes.
     pub fn new(blobs: Blobs, mut rng: Rng) -> Self {
+        blobs.catalog().moments.now.run = rng.u64();
         Self {
             sessions: Responder::new(blobs.identity.clone(), SESSIONS),
             waiting: Vec::new(),
-            moment: Moment { run: rng.u64(), keeps: 0 },
-            kept_at: BTreeMap::new(),
             blobs,
             rng,
         }
     }
 
     pub fn write(&mut self, calls: Vec<Call>, now: Duration) -> io::Result<Written> {
-        let mut batch = Written::default();
+        let mut batch = Written { now, ..Written::default() };
         calls.into_iter().for_each(|call| self.read(call, &mut batch, now));
         self.waiting.retain(|waiting| now < waiting.since + UNPLACED_FOR);
-        for Work { worker, changes, begun, unfetched, .. } in batch.sessions.values_mut() {
+        for Work { worker, supplier, changes, begun, unfetched, .. } in batch.sessions.values_mut()
+        {
             // Room that a batch frees serves the rest of it.
             let is_drop = |change: &Change| change.item.retention == Retention::Drop;
             let (drops, rest): (Vec<_>, _) =
@@ -128,9 +130,12 @@ impl Writer {
                     unfetched.get_or_insert_default().push(key.1);
                 }
                 let failed = (!is_drop(&change)).then_some(Begun::Failed(key.1));
-                let outcome = unless_sync_failed(*worker, self.begin(*worker, change, now))?;
+                let outcome =
+                    unless_sync_failed(*worker, self.begin(*worker, *supplier, change, now))?;
                 begun.extend(outcome.or(failed));
-                self.note_order(key);
+                if supplier.is_none() {
+                    self.note_order(key);
+                }
             }
         }
         let begun = batch.sessions.values().flat_map(|work| &work.begun);
@@ -147,18 +152,19 @@ impl Writer {
     pub fn sync(&mut self, batch: Written, mut send: impl FnMut(Datagram)) -> io::Result<()> {
         batch.refusals.into_iter().for_each(&mut send);
         for (id, work) in batch.sessions {
-            let Work { from, worker, stamp, list: list_from, begun, unfetched, .. } = work;
+            let Work { from, worker, supplier, stamp, list: list_from, begun, unfetched, .. } =
+                work;
             if begun.iter().any(|begun| matches!(begun, Begun::Dropped(_))) {
                 let folder = self.blobs.catalog().folder_of(worker);
                 unless_sync_failed(worker, folder.sync_names())?;
             }
-            let list =
-                |from| self.blobs.catalog().list(worker, from).take(MAX_ORDER_ITEMS).collect();
+            let most = if supplier.is_some() { 0 } else { MAX_ORDER_ITEMS };
+            let list = |from| self.blobs.catalog().list(worker, from).take(most).collect();
             let listed = list_from.map(|from| (from, list(from)));
             let (mut reports, mut spans) = (Vec::new(), 0);
-            let reread = Some(self.blobs.reread([worker; 2], work.reread));
-            let blank =
-                Report { stamp, moment: self.moment, unfetched, reread, ..Report::default() };
+            let reread = supplier.is_none().then(|| self.blobs.reread([worker; 2], work.reread));
+            let moment = self.blobs.catalog().moments.now;
+            let blank = Report { stamp, moment, unfetched, reread, ..Report::default() };
             let mut report = Report { listed, ..blank.clone() };
             for begun in begun {
                 let holding = match self.finish(worker, begun)? {
@@ -179,9 +185,13 @@ impl Writer {
             }
             report.digest = work.wants_digest.then(|| {
                 let catalog = self.blobs.catalog();
-                let whole = catalog.stock(worker, BlobId::default()).filter(|it| it.is_whole);
+                let whole = catalog
+                    .stock(worker, BlobId::default())
+                    .filter(|it| it.is_whole && it.held.readers.is_some());
                 wire::digest(whole.map(|it| (it.held.blob, it.count)))
             });
+            let need = work.need.filter(|_| !is_tray(&worker));
+            report.turn = need.map(|need| self.blobs.catalog().queue(worker, need, batch.now));
             let Some(session) = self.sessions.get_mut(&id) else { continue };
             for report in reports.into_iter().chain([report]) {
                 send(Datagram::new(from, session.seal(&report, DataDigest::NONE, &mut self.rng)));
@@ -191,9 +201,8 @@ impl Writer {
     }
 
     fn is_current(&self, key: (Address, BlobId), knows_of: Option<Moment>) -> bool {
-        let kept_at = self.kept_at.get(&key).copied().unwrap_or(0);
-        let is_held = || self.blobs.catalog().get(key.0, key.1).is_some();
-        knows_of.is_some_and(|it| it.run == self.moment.run && it.keeps >= kept_at) || !is_held()
+        let catalog = self.blobs.catalog();
+        catalog.moments.is_current(key, knows_of) || catalog.get(key.0, key.1).is_none()
     }
 
     /// An older list of readers may no longer let anybody read.
@@ -203,19 +212,16 @@ impl Writer {
         change.readers.as_ref().is_some_and(|new| held().is_some_and(|old| date(new) < date(&old)))
     }
 
-    fn note_order(&mut self, key: (Address, BlobId)) {
-        if !is_tray(&key.0) && self.blobs.catalog().get(key.0, key.1).is_some() {
-            self.moment.keeps += 1;
-            self.kept_at.insert(key, self.moment.keeps);
-        } else {
-            self.kept_at.remove(&key);
-        }
+    fn note_order(&self, key: (Address, BlobId)) {
+        let mut catalog = self.blobs.catalog();
+        let is_held = !is_tray(&key.0) && catalog.get(key.0, key.1).is_some();
+        catalog.moments.note_order(key, is_held);
     }
 
     fn read(&mut self, call: Call, batch: &mut Written, now: Duration) {
         let Call { from, sealed, opening, data } = call;
         let (id, digest) = (sealed.session, DataDigest::of(&data));
-        let (worker, order) =
+        let (caller, order) =
             match self.sessions.open::<Order>((sealed, opening), digest, &mut self.rng, |_| ()) {
                 Ok((session, order)) => (session.address(), order),
                 Err(SessionError::NoSession) => {
@@ -225,13 +231,28 @@ impl Writer {
                 }
                 Err(error) => return tracing::debug!(%error, "dropped an order"),
             };
-        let worker = order.left_for.map_or(worker, |absent| tray(absent, worker));
+        let (worker, supplier) = match (order.supplies, order.left_for) {
+            (Some(worker), _) if !is_tray(&worker) => (worker, Some(caller)),
+            (_, absent) => (absent.map_or(caller, |absent| tray(absent, caller)), None),
+        };
         if order.more && self.waiting.len() < MAX_WAITING {
             return self.waiting.push(Waiting { session: id, since: now, order, data });
         }
-        let (stamp, list, changes, begun, unfetched, wants_digest, reread) = Default::default();
-        let new =
-            Work { from, worker, stamp, list, changes, begun, unfetched, wants_digest, reread };
+        let (stamp, list, changes, begun, unfetched, wants_digest, reread, need) =
+            Default::default();
+        let new = Work {
+            from,
+            worker,
+            supplier,
+            stamp,
+            list,
+            changes,
+            begun,
+            unfetched,
+            wants_digest,
+            reread,
+            need,
+        };
         let work = batch.sessions.entry(id).or_insert(new);
         work.from = from;
         let earlier = self.waiting.extract_if(.., |waiting| waiting.session == id);
@@ -239,9 +260,20 @@ impl Writer {
         work.add(order, data);
     }
 
-    fn begin(&self, worker: Address, change: Change, now: Duration) -> io::Result<Begun> {
-        let Change { item, readers, mut pieces, fetch, .. } = change;
+    fn begin(
+        &self,
+        worker: Address,
+        supplier: Option<Address>,
+        change: Change,
+        now: Duration,
+    ) -> io::Result<Begun> {
+        let Change { mut item, readers, mut pieces, fetch, .. } = change;
+        // This comes before the look at its pieces, which a read that has ended has corrected.
+        item.reread = item.reread.filter(|_| !self.blobs.awaits_reread(worker, item));
         let done = |held: &Pieces, full| Ok(Begun::Done(holding(item, held, full)));
+        if supplier.is_none() {
+            self.blobs.catalog().suppliers.note(worker, item);
+        }
         if item.retention == Retention::Drop {
             // Its user may only stop sending a left input.
             return match !is_tray(&worker) && self.blobs.remove(worker, item.blob)? {
@@ -252,7 +284,13 @@ impl Writer {
         if let Some(readers) = &readers {
             lock(&self.blobs.copier).set_readers((worker, item.blob), readers);
         }
+        if pieces.is_empty() && item.count <= MAX_PIECES {
+            self.blobs.adopt(worker, item, now)?;
+        }
         let mut catalog = self.blobs.catalog();
+        if supplier.is_some_and(|user| !catalog.suppliers.allow(user, worker, item)) {
+            return done(&Pieces::new(), true);
+        }
         let fits = item.count <= MAX_PIECES
             && (pieces.is_empty() || catalog.may_write(pieces.len() as u32))
             && catalog.admit(worker, item, !pieces.is_empty(), now);
@@ -299,12 +337,14 @@ impl Writer {
 impl Work {
     fn add(&mut self, order: Order, data: Bytes) {
         self.list = order.list.or(self.list);
+        let order = if self.supplier.is_some() { of_supplier(order) } else { order };
         self.reread = order.reread.or(self.reread);
         self.stamp = self.stamp.max(order.stamp);
         let mut piece = order.piece.filter(|_| data.len() <= MAX_SEALED_BYTES).zip(Some(data));
         let lists =
             order.readers.iter().take(MAX_ORDER_ITEMS).filter_map(|list| Readers::new(list));
         let lists = BTreeMap::from_iter(lists.map(|readers| (readers.digest(), readers)));
+        self.need = order.need.or(self.need);
         self.wants_digest |= order.wants_digest == Some(true);
         let fetches = order.fetches.into_iter().flatten().take(MAX_FETCHES);
         let mut fetches = BTreeMap::from_iter(fetches.map(|fetch| (fetch.blob, fetch)));
@@ -324,7 +364,13 @@ impl Work {
 
 fn holding(item: Item, held: &Pieces, full: bool) -> Holding {
     let full = full && !covers(held, 0..item.count);
-    Holding { blob: item.blob, pieces: Spans::of(held), full, readers: item.readers }
+    Holding {
+        blob: item.blob,
+        pieces: Spans::of(held),
+        full,
+        readers: item.readers,
+        reread: item.reread,
+    }
 }
 
 /// Any other failure may pass. A blob that it concerns gets no holding, and so is asked about

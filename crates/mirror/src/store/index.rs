@@ -10,7 +10,7 @@ use minicbor::{Decode, Encode};
 use sealrun_handover::Acceptor;
 use sealrun_protocol::{
     Address,
-    mailbox::{ByteTag, Slip},
+    mailbox::{BYTES_PER_TAG, ByteTag, Slip},
     mirror::{Ballot, Position, Redirect, Release},
 };
 use std::{
@@ -18,9 +18,6 @@ use std::{
     time::Duration,
 };
 
-/// A log may have one tag for this many of its bytes, so that its quota bounds their memory too. A
-/// job takes several times as much for each of its tags.
-const BYTES_PER_TAG: u64 = 256;
 /// Far more mirrors than can come and go while one handover is undecided.
 const MAX_LISTED: usize = 1024;
 

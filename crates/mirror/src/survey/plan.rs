@@ -187,12 +187,8 @@ impl Copies<'_> {
         let lists = self.all.values().map(|it| &it.readers);
         let newest = lists.max_by_key(|list| list.first().map(date_of));
         let item = Item {
-            blob,
-            count: self.count,
-            retention: Retention::Keep,
-            readers: None,
-            overdraft: None,
             wants_spare: self.wants_spare().then_some(true),
+            ..Item::new(blob, self.count, Retention::Keep)
         };
         let readers = newest.and_then(|list| Readers::new(list));
         Some(Want { owner, item, pieces, sources, readers, urgency })

@@ -2,7 +2,7 @@
 
 use crate::net::{HOUR_MS, Net, User, terms};
 use sealrun_protocol::fleet::{
-    Grant, Kind, Offer, Origin, Outcome, Refusal, Replica, Saved, Ticket,
+    Grant, Kind, Offer, Origin, Outcome, Refusal, Replica, Saved, Succession, Ticket,
 };
 
 fn host(user: &User) -> Option<(&str, Origin)> {
@@ -213,4 +213,32 @@ fn each_administrators_roster_of_an_earlier_release_gets_into_the_log() {
     net.read(&mut bob);
     assert!(awaited(&bob).is_empty() && !bob.knows(&eve));
     assert!(bob.replica.roster().present(Kind::Worker).any(|it| it.0.name == "hidden"));
+}
+
+#[test]
+fn a_recovery_has_the_changes_of_key_that_only_the_lost_host_ordered() {
+    let (mut net, [mut ada, _, seq]) = lab(1);
+    let ticket = net.invite(&mut ada, "cy");
+    let mut cy = net.join(&ticket);
+    net.read(&mut ada);
+    let next = net.identity();
+    cy.replica.hand_over(Succession::new(&cy.identity, &next), net.now);
+    net.settle(&mut [&mut cy]);
+    net.switch_off();
+    net.switch_on(seq);
+    net.edit(&mut ada, |edit| edit.appoint_coordinator("seq", true));
+    let entry = ada.replica.roster().party(ticket.membership.party).unwrap();
+    assert_eq!(entry.address(), Some(next.address()));
+}
+
+#[test]
+fn a_change_of_key_that_no_coordinator_heard_is_not_left() {
+    let (mut net, [mut ada, mut bob, _]) = lab(1);
+    let (hub, next) = (net.switch_off(), net.identity());
+    bob.replica.hand_over(Succession::new(&bob.identity, &next), net.now);
+    net.settle(&mut [&mut bob]);
+    net.read(&mut ada);
+    net.switch_on(hub);
+    net.read(&mut ada);
+    assert!(ada.replica.is_current() && ada.knows(&bob));
 }

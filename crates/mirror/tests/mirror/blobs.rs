@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sealrun_mirror::blobs::{Blobs, Limits, Writer};
 use sealrun_protocol::{
-    BlobId, Envelope, Identity, Rng,
+    Address, BlobId, Envelope, Identity, Rng,
     route::{Datagram, Delivery, Route},
     session::{DataDigest, Initiator},
 };
@@ -22,6 +22,8 @@ struct Shelf {
     worker: Identity,
     session: Initiator,
     knows_of: Option<Moment>,
+    /// For whom the session's party stores inputs, if that is a user.
+    supplies: Option<Address>,
     rng: Rng,
 }
 
@@ -39,6 +41,22 @@ impl Shelf {
             worker,
             session,
             knows_of: None,
+            supplies: None,
+            rng,
+        }
+    }
+
+    /// Another party's session with the same mirror.
+    fn for_user(&self, seed: u64) -> Self {
+        let (mirror, mut rng) = (Identity::generate(&mut Rng::seeded(1)), Rng::seeded(seed));
+        let user = Identity::generate(&mut rng);
+        Self {
+            blobs: self.blobs.clone(),
+            writer: Writer::new(self.blobs.clone(), Rng::system()),
+            session: Initiator::new(&user, mirror.public(), &mut rng).unwrap(),
+            worker: user,
+            knows_of: None,
+            supplies: Some(self.worker.address()),
             rng,
         }
     }
@@ -51,9 +69,11 @@ impl Shelf {
     ) -> io::Result<Report> {
         let order = Order {
             left_for: None,
+            supplies: self.supplies,
             fetches: None,
             wants_digest: None,
             reread: None,
+            need: None,
             stamp: 1,
             items,
             piece,
@@ -97,7 +117,7 @@ fn id(number: u16) -> BlobId {
 }
 
 fn item(blob: u16, count: u32, retention: Retention) -> Item {
-    Item { blob: id(blob), count, retention, readers: None, overdraft: None, wants_spare: None }
+    Item::new(id(blob), count, retention)
 }
 
 #[test]
@@ -161,9 +181,11 @@ fn a_run_of_pieces_gets_one_report_even_if_its_last_is_lost() {
         let items = vec![item(1, 3, Retention::Keep)];
         let order = Order {
             left_for: None,
+            supplies: None,
             fetches: None,
             wants_digest: None,
             reread: None,
+            need: None,
             stamp: 1,
             items,
             piece,
@@ -194,4 +216,34 @@ fn an_old_order_to_drop_deletes_nothing() {
         assert_eq!((shelf.give_up(1), shelf.list(0)), (Vec::new(), vec![id(1)]));
     }
     assert_eq!((shelf.give_up(1).len(), shelf.list(0)), (1, Vec::new()));
+}
+
+#[test]
+fn a_user_can_only_add_pieces_and_only_to_a_blob_that_names_them() {
+    let mut shelf = Shelf::open(&FakeDisk::new());
+    let [mut ada, mut bob] = [2, 3].map(|seed| shelf.for_user(seed));
+    shelf.write(9, 1, 0);
+    let named = Item { supplier: Some(ada.worker.address()), ..item(1, 2, Retention::Keep) };
+    assert!(ada.order(vec![named], Some(0), None).unwrap().holdings[0].full);
+    shelf.order(vec![named], None, None).unwrap();
+    assert_eq!(ada.write(1, 2, 0).pieces.0, [(0, 1)]);
+    for refused in [bob.write(1, 2, 1), ada.write(1, 3, 1), ada.write(2, 2, 0), ada.write(9, 1, 0)]
+    {
+        assert!(refused.full && refused.pieces.0.is_empty());
+    }
+    ada.order(vec![item(1, 2, Retention::Drop), item(9, 1, Retention::Drop)], None, None).unwrap();
+    assert_eq!((ada.list(0), shelf.list(0)), (Vec::new(), vec![id(1), id(9)]));
+    shelf.give_up(1);
+    assert!(ada.write(1, 2, 1).full && shelf.list(0) == [id(9)]);
+}
+
+#[test]
+fn an_old_order_to_drop_is_overruled_from_another_session() {
+    let mut old = Shelf::open(&FakeDisk::new());
+    let mut new = Shelf { supplies: None, ..old.for_user(2) };
+    let mirror = Identity::generate(&mut Rng::seeded(1));
+    new.session = Initiator::new(&old.worker, mirror.public(), &mut new.rng).unwrap();
+    old.write(1, 1, 0);
+    new.write(1, 1, 0);
+    assert_eq!((old.give_up(1), new.list(0)), (Vec::new(), vec![id(1)]));
 }

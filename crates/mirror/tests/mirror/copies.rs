@@ -26,7 +26,8 @@ fn identity(seed: u8) -> Identity {
 
 /// A mirror with room for so many pieces, which wants a blob of one.
 fn wanting(room: u64, urgency: Urgency) -> Blobs {
-    let limits = Limits { quota_bytes: room * SLOT_BYTES as u64, min_free_bytes: 0 };
+    let limits =
+        Limits { quota_bytes: room * SLOT_BYTES as u64, min_free_bytes: 0, floor_bytes: 0 };
     let blobs = Blobs::open(FakeDisk::new().folder("blobs"), limits, identity(0).into()).unwrap();
     let item = Item {
         blob: BLOB,
@@ -35,6 +36,8 @@ fn wanting(room: u64, urgency: Urgency) -> Blobs {
         readers: None,
         overdraft: None,
         wants_spare: None,
+        supplier: None,
+        reread: None,
     };
     let sources = vec![identity(SOURCE).address()];
     blobs.want(Want { owner: WORKER, item, pieces: pieces(0..1), sources, readers: None, urgency });

@@ -390,3 +390,30 @@ fn a_policy_that_another_key_signed_lets_nobody_in() {
     cluster.rigs[2].call(0, append(1, true), &cluster.log.concat());
     assert!(!cluster.serves(2));
 }
+
+/// After an outage every client asks, on the thread that commits journals.
+#[test]
+fn a_policy_is_read_once_for_all_who_locate_its_worker_and_a_newer_one_counts_at_once() {
+    fn located(cluster: &mut Cluster) -> Vec<Address> {
+        let head = Envelope::Mailbox(Message::Locate(cluster.rigs[0].address(0), 1, None)).encode();
+        let from = Route::control(cluster.rigs[0].address(USER));
+        cluster.deliver(0, LinkEvent::Delivery(Delivery { from, head, data: Default::default() }));
+        let last = std::iter::from_fn(|| cluster.rigs[0].mirror.poll_command()).last();
+        let Some(LinkCommand::Send(answer)) = last else { panic!("no answer") };
+        match Envelope::decode(&answer.to[0].1) {
+            Ok(Envelope::Mailbox(Message::Located(_, _, _, members, ..))) => members,
+            _ => panic!("another answer"),
+        }
+    }
+    let mut cluster = Cluster::new();
+    let (members, disk) = (ALL.map(|node| cluster.mirror(node)), cluster.rigs[0].disk.clone());
+    assert_eq!(located(&mut cluster), members);
+
+    let invert = || disk.edit("00000000.log", |bytes| bytes.iter_mut().for_each(|it| *it = !*it));
+    invert();
+    assert_eq!(located(&mut cluster), members);
+    invert();
+
+    cluster.move_to([0, 3, 4], &ALL);
+    assert_eq!(located(&mut cluster), [0, 3, 4].map(|node| cluster.mirror(node)));
+}

@@ -7,12 +7,13 @@ mod names;
 mod tasks;
 
 pub use line::Line;
-pub use names::{Family, Namer};
+pub use names::{Family, JobTag, Namer};
 pub use tasks::{Dispute, MAX_TASKS, TaskTag};
 
 use crate::{
     Address, KeyName,
     fleet::{FactId, Offer, Page},
+    standby::{HostReport, Readiness, StandbyKey},
 };
 use minicbor::{Decode, Encode};
 
@@ -20,6 +21,8 @@ use minicbor::{Decode, Encode};
 pub const MAX_KEYS: usize = 64;
 /// Of hashed keys, in each list of a call or an answer.
 pub const MAX_NAMES: usize = 2048;
+/// Of replaced jobs, in a call. That is at least one for each of its keys.
+pub const MAX_REPLACED: usize = 2 * MAX_NAMES + MAX_KEYS;
 
 /// What a worker names that was removed so long ago that it may not read the roster.
 pub const UNREAD_APPOINTMENT: FactId = 0;
@@ -57,6 +60,12 @@ pub enum Question {
     /// From any party, to any worker: the roster's log. It needs no appointment.
     #[n(10)]
     Log(#[n(0)] Offer),
+    /// From each of three hosts, to a coordinator or pool that they share. It needs no appointment.
+    #[n(12)]
+    Host(#[n(0)] HostReport),
+    /// To the same, from its standbys or an administrator.
+    #[n(13)]
+    Readiness,
 }
 
 /// Its lists take effect in this order. A worker sends it once all that led to it is committed.
@@ -95,6 +104,12 @@ pub struct Batch {
     /// All of its tasks, in order. They count once the coordinator has its keys, so no unfinished upload has them.
     #[n(10)]
     pub tasks: Option<Vec<TaskTag>>,
+    /// The jobs for which it spends keys, or gives up spent ones. A replaced job can do neither.
+    #[n(11)]
+    pub jobs: Vec<(Family, JobTag)>,
+    /// Jobs that had any of these keys, and were replaced.
+    #[n(12)]
+    pub replaced: Vec<JobTag>,
 }
 
 /// A worker in the sender's roster.
@@ -155,6 +170,11 @@ pub enum Answer {
     Holders(#[n(0)] Vec<Vec<Holder>>),
     #[n(10)]
     Log(#[n(0)] Page),
+    /// `None` until the journal is on the hosts' mirrors.
+    #[n(12)]
+    StandbyKey(#[n(0)] Option<Box<StandbyKey>>),
+    #[n(13)]
+    Readiness(#[n(0)] Readiness),
 }
 
 /// A batch's frees and upload are committed, and so are these rulings.

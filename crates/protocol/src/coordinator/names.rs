@@ -1,7 +1,7 @@
 //! The hashes under which a ledger and a coordinator keep a key.
 
 use crate::{
-    Address, Hash, KeyName,
+    Address, Hash, JobId, KeyName,
     fleet::Roster,
     job_key::{self, Case},
 };
@@ -11,6 +11,11 @@ use minicbor::{Decode, Encode};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Family(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+/// The start of a job's ID. A message has no room for a batch's whole IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct JobTag(#[cbor(n(0), with = "minicbor::bytes")] [u8; 8]);
 
 /// Gives a fleet's keys names that nobody outside it can work out.
 #[derive(Clone, Copy)]
@@ -28,6 +33,12 @@ impl From<Hash> for Family {
     }
 }
 
+impl From<JobId> for JobTag {
+    fn from(job: JobId) -> Self {
+        Self(job.0.as_chunks().0[0])
+    }
+}
+
 impl Namer {
     pub(crate) fn new(secret: Hash) -> Self {
         Self(secret)
@@ -42,6 +53,11 @@ impl Namer {
 
     pub fn name(self, family: Family) -> KeyName {
         KeyName(Family::from(Hash::labelled("sealrun/1/claim", &[&self.0.0, &family.0])).0)
+    }
+
+    /// A claim under this name says that the job was replaced. So it is stored and moved like any other.
+    pub fn replaced(self, job: JobTag) -> KeyName {
+        KeyName(Family::from(Hash::labelled("sealrun/1/replaced", &[&self.0.0, &job.0])).0)
     }
 
     /// Every name under which this key may be claimed, with its own first.

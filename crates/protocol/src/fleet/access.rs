@@ -15,12 +15,15 @@ pub struct Access<'a> {
     groups: HashMap<&'a str, BTreeSet<&'a str>>,
     /// By the person or group.
     grants: HashMap<&'a str, Vec<&'a Grant>>,
+    /// Each pool's members.
+    pools: HashMap<&'a str, &'a [String]>,
 }
 
 impl<'a> Access<'a> {
     pub fn of(roster: &'a Roster) -> Self {
         let (groups, grants) = Default::default();
-        let mut access = Self { founder: roster.founder(), groups, grants };
+        let pools = roster.pools().map(|(entry, pool)| (&*entry.name, &*pool.members)).collect();
+        let mut access = Self { founder: roster.founder(), groups, grants, pools };
         for (group, person) in roster.memberships() {
             access.groups.entry(person).or_default().insert(group);
         }
@@ -32,9 +35,11 @@ impl<'a> Access<'a> {
         self.groups.get(person).into_iter().flatten().copied()
     }
 
-    /// The grants on a worker to a person, or to their groups.
+    /// The grants on a worker to a person, or to their groups. A pool has those of its members.
     pub fn grants_of(&self, person: &str, worker: &str) -> impl Iterator<Item = &'a Grant> {
-        self.held_by(person).filter(move |it| it.worker.as_ref().is_none_or(|name| name == worker))
+        let members = self.pools.get(worker).copied().unwrap_or_default();
+        let is_meant = move |name: &String| name == worker || members.contains(name);
+        self.held_by(person).filter(move |it| it.worker.as_ref().is_none_or(is_meant))
     }
 
     /// What a person may run on a worker. Empty for all tasks, and `None` for nothing. Each
@@ -78,7 +83,7 @@ impl<'a> Access<'a> {
         ends
     }
 
-    fn held_by(&self, person: &str) -> impl Iterator<Item = &'a Grant> {
+    pub fn held_by(&self, person: &str) -> impl Iterator<Item = &'a Grant> {
         let of_groups = self.groups_of(person).filter_map(|group| self.grants.get(group));
         of_groups.chain(self.grants.get(person)).flatten().copied()
     }

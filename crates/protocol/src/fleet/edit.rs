@@ -74,6 +74,10 @@ pub enum EditError {
     ExpiryInGroups(String),
     #[error("{0} has not used their invitation yet")]
     NotJoined(String),
+    #[error("{0} is a pool, which has no machine or grants of its own; name its members instead")]
+    IsPool(String),
+    #[error("name one worker, or three different ones")]
+    NotThreeHosts,
     #[error("that would remove you as an administrator; have another administrator do it")]
     OwnRemoval,
     #[error(
@@ -130,6 +134,7 @@ impl Edit {
         if self.named(Kind::Worker, name).any(|(_, worker)| worker.address().is_some()) {
             return Err(EditError::WorkerExists(name.into()));
         }
+        Self::check_name(name)?;
         let ticket = self.admit(Kind::Worker, name, ttl_ms, None)?;
         self.appoint_if_first(ticket.membership.party);
         Ok(ticket)
@@ -156,6 +161,7 @@ impl Edit {
         if self.roster.revoked_names().contains(name) {
             self.count_revocation(name);
         }
+        Self::check_name(name)?;
         let ticket = self.admit(Kind::Person, name, *ttl_ms, replaces)?;
         if is_new || !groups.is_empty() {
             self.remove_access(name);
@@ -195,6 +201,9 @@ impl Edit {
     }
 
     pub fn remove_worker(&mut self, name: &str) -> Result {
+        if self.roster.shared_coordinators().any(|(party, _)| party.name == name) {
+            return Err(EditError::Unknown("worker", name.into()));
+        }
         self.named(Kind::Worker, name).next().ok_or(EditError::Unknown("worker", name.into()))?;
         self.end(Kind::Worker, name)
     }
@@ -228,7 +237,7 @@ impl Edit {
             self.live(Kind::Person, &grant.to)?;
         }
         if let Some(worker) = &grant.worker {
-            self.live(Kind::Worker, worker)?;
+            self.check_machine(worker)?;
         }
         let is_same = |it: &Grant| it.to == grant.to && it.worker == grant.worker;
         let is_dated = |it: &Grant| it.expires_ms.or(it.given_ms).is_some();
@@ -288,14 +297,13 @@ impl Edit {
     }
 
     /// The ticket's relay settings are left for the caller.
-    fn admit(
+    pub(super) fn admit(
         &mut self,
         kind: Kind,
         name: &str,
         ttl_ms: u64,
         replaces: Option<FactId>,
     ) -> Result<Ticket> {
-        Self::check_name(name)?;
         self.end(kind, name)?;
         let seed = Secret(self.rng.bytes());
         let keys = vec![Identity::from_seed(seed).address()];
@@ -364,7 +372,9 @@ impl Edit {
 
     fn remove_access(&mut self, name: &str) {
         self.remove(|fact| match fact {
-            Fact::Member { person: to, .. } | Fact::Grant(Grant { to, .. }) => to == name,
+            Fact::Member { person: to, .. } | Fact::Grant(Grant { to, .. }) | Fact::Urgent(to) => {
+                to == name
+            }
             _ => false,
         });
     }
@@ -413,13 +423,13 @@ impl Edit {
         self.roster.parties(kind).filter(move |(_, party)| party.name == name)
     }
 
-    fn live(&self, kind: Kind, name: &str) -> Result<&Party> {
+    pub(super) fn live(&self, kind: Kind, name: &str) -> Result<&Party> {
         let what = if kind == Kind::Person { "person" } else { "worker" };
         let found = self.named(kind, name).map(|(_, party)| party).find(|party| party.is_live());
         found.ok_or_else(|| EditError::Unknown(what, name.into()))
     }
 
-    fn is_group(&self, name: &str) -> bool {
+    pub(super) fn is_group(&self, name: &str) -> bool {
         let is_person = self.named(Kind::Person, name).next().is_some();
         self.roster.memberships().any(|(group, _)| group == name)
             || !is_person && self.roster.grants().any(|grant| grant.to == name)

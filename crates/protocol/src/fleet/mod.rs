@@ -12,8 +12,10 @@ mod bulletin;
 mod edit;
 mod entry;
 mod history;
+mod hosts;
 mod log;
 mod peer;
+mod pool;
 mod registers;
 mod replica;
 mod resumption;
@@ -22,6 +24,7 @@ mod state;
 mod ticket;
 mod unknown;
 mod upgrade;
+mod urgent;
 
 pub use access::{Access, GrantTag};
 pub use admin::Admin;
@@ -30,7 +33,9 @@ pub use bulletin::{Aliases, Bulletin};
 pub use edit::{Edit, EditError, Terms};
 pub use entry::{Change, Entry, Head};
 pub use history::{Mark, Saved};
+pub use hosts::Hosts;
 pub use peer::{Offer, Page};
+pub use pool::Pool;
 pub use registers::{
     Cursor, Exchange, MAX_BULLETIN_BYTES, MAX_COPIES, MAX_SUCCESSIONS, Put, Query, Registers,
     Succession, Value,

@@ -62,6 +62,11 @@ pub enum Fact {
     /// showing it. A census waits for both.
     #[n(11)]
     Awaited(#[n(0)] FactId),
+    #[n(14)]
+    Pool(#[n(0)] super::Pool),
+    /// The urgent jobs of this person or group go before other people's.
+    #[n(16)]
+    Urgent(#[n(0)] String),
     #[n(17)]
     Resumption(#[n(0)] Resumption),
 }
@@ -313,9 +318,14 @@ impl Roster {
                     continue;
                 }
                 _ if fact.is_ended() => fact.clone(),
-                (_, Fact::Grant(_) | Fact::Member { .. } | Fact::Admin(_) | Fact::Awaited(_)) => {
-                    Fact::NONE
-                }
+                (
+                    _,
+                    Fact::Grant(_)
+                    | Fact::Member { .. }
+                    | Fact::Admin(_)
+                    | Fact::Awaited(_)
+                    | Fact::Urgent(_),
+                ) => Fact::NONE,
                 // No grant is to this name, whoever is given theirs.
                 (_, Fact::Party(it)) if it.kind == Kind::Person => {
                     Fact::Party(Party { name: String::new(), ..it.clone() })

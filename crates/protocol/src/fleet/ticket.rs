@@ -54,6 +54,9 @@ pub struct Membership {
     /// Whom to ask for the log if the mirrors name nobody.
     #[n(7)]
     pub host: Option<Address>,
+    /// The party is a worker whose tasks run on others. Never `Some(false)`.
+    #[n(8)]
+    pub is_pool: Option<bool>,
 }
 
 impl Ticket {

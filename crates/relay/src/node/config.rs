@@ -76,10 +76,10 @@ pub struct Config {
     /// What the mirror keeps of one worker's journal before it stops new work [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     pub journal_quota: Option<ByteSize>,
-    /// What the mirror keeps of one worker's large results and inputs [default: 256GiB]
+    /// What the mirror keeps of one worker's large results and inputs [default: 10TiB]
     #[arg(long, value_name = "SIZE")]
     pub result_quota: Option<ByteSize>,
-    /// The large inputs that one user may leave on the mirror for a worker that is off [default: 64GiB]
+    /// The large inputs that one user may leave on the mirror for a worker that is off [default: 5TiB]
     #[arg(long, value_name = "SIZE")]
     pub left_quota: Option<ByteSize>,
 }

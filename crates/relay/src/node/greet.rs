@@ -18,6 +18,7 @@ use std::{
     future::poll_fn,
     io,
     sync::{Arc, atomic::Ordering},
+    task::Poll,
     time::Duration,
 };
 use tokio::{sync::SemaphorePermit, time::timeout};
@@ -38,6 +39,9 @@ pub async fn welcome(shared: &Shared, mut socket: Socket, arrival: Arrival) {
     match login {
         Ok(Ok(Ok((id, _place)))) => {
             socket.keep_at_most(usize::MAX);
+            // The pump would first flush what is there already.
+            let welcome = shared.hub.with(|router, now| router.poll_message(id, now));
+            welcome.into_iter().for_each(|welcome| socket.write(welcome));
             let ended = pump(&mut socket, Attached { hub: &shared.hub, id }).await;
             tracing::debug!(%from, ?ended, "a connection has ended");
         }
@@ -86,10 +90,23 @@ async fn admit<'a>(
         .with_status(status)
         .with_names(names)
         .with_nonce(nonce);
-    let mut place = None;
+    let (mut place, mut is_first) = (None, true);
     let (attempt, why) = loop {
-        send(socket, greeter.challenge()).await?;
-        let Some(message) = poll_fn(|cx| socket.poll_message(cx)).await? else { continue };
+        socket.write(greeter.challenge());
+        // A login that is here already gets one packet for the upgrade, the challenge and its answer.
+        // Every later challenge is flushed, or a stranger who never reads could pile them up.
+        let early = match std::mem::take(&mut is_first) {
+            true => poll_fn(|cx| Poll::Ready(socket.poll_message(cx))).await,
+            false => Poll::Pending,
+        };
+        if !matches!(early, Poll::Ready(Ok(_))) {
+            poll_fn(|cx| socket.poll_flush(cx)).await?;
+        }
+        let message = match early {
+            Poll::Ready(message) => message?,
+            Poll::Pending => poll_fn(|cx| socket.poll_message(cx)).await?,
+        };
+        let Some(message) = message else { continue };
         let (attempt, attached) = match greeter.handle_message(message) {
             Verdict::Undecided => continue,
             Verdict::Refused { attempt, why } => (attempt, Err(why)),

@@ -1,6 +1,6 @@
 //! The HTTP front: TLS, the WebSocket upgrade, `/healthz`, `/readyz` and `/metrics`.
 
-use super::{Shared, greet, lock, metrics};
+use super::{Shared, greet, lock, metrics, upgrade::Upgrading};
 use crate::disks::Verdict;
 use hyper::{
     Request, Response, StatusCode,
@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use sealrun_link::{
     RelayUrl, local, shortcut,
     socket::{
-        Role, Socket, Transport, accept_key,
+        Socket, Transport, accept_key,
         tcp::{ReadAhead, TLS_BUFFER_BYTES, UNSENT_BYTES, tune},
     },
 };
@@ -80,12 +80,13 @@ async fn upgrade(shared: &Shared, tcp: TcpStream, from: SocketAddr) -> Option<(S
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(REQUEST_TIMEOUT);
     server.max_buf_size(MAX_REQUEST_BYTES);
-    let serve = server.serve_connection(TokioIo::new(transport), service).with_upgrades();
+    let serve =
+        server.serve_connection(TokioIo::new(Upgrading::new(transport)), service).with_upgrades();
     tokio::time::timeout(HTTP_LIFETIME, serve).await.ok()?.ok()?;
     let (upgraded, token) = lock(&asked).take()?;
     let is_local = token.map_or(Ok(false), |token| local::is_held_here(token.as_bytes())).ok()?;
-    let parts = upgraded.await.ok()?.downcast::<TokioIo<Box<dyn Transport>>>().ok()?;
-    let socket = Socket::new(parts.io.into_inner(), &parts.read_buf, Role::Server);
+    let parts = upgraded.await.ok()?.downcast::<TokioIo<Upgrading>>().ok()?;
+    let socket = parts.io.into_inner().into_socket(&parts.read_buf);
     Some((socket, Arrival { from, to, is_local, nonce }))
 }
 

@@ -80,12 +80,15 @@ fn gate(shared: Weak<Shared>) -> Gate {
     let charge = move |worker, institute: &str| {
         same.upgrade().iter().for_each(|it| lock(&it.quotas).charge(worker, institute));
     };
+    let same = shared.clone();
+    let institute = move |worker| lock(&same.upgrade()?.quotas).institute(worker);
     Gate::new(move |worker, bytes| {
         let Some(shared) = shared.upgrade() else { return false };
         let mut quotas = lock(&shared.quotas);
         shared.hub.with(|router, _| quotas.admit(worker, bytes, router))
     })
     .with_room(room)
+    .with_institutes(institute)
     .with_release(release)
     .with_charge(charge)
     .with_redirects(admits_redirect)

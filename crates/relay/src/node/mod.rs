@@ -10,6 +10,7 @@ mod metrics;
 mod mirror;
 mod pump;
 mod room;
+mod upgrade;
 mod usage;
 
 pub use config::Config;

@@ -17,6 +17,9 @@ use std::{collections::BTreeMap, time::Duration};
 const LARGEST_BACKLOG: u64 = 1000;
 /// A line that is empty for less has not ended.
 const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
+/// The last backlogs' results come after the line has ended. For this long, a busy node is put down
+/// to them.
+const RESULTS_WITHIN: Duration = Duration::from_secs(10);
 /// In requests. It keeps a node of four cores busy at a round trip of 40 ms.
 const LEAST_WINDOW: u64 = 12_000;
 /// An answer that takes this much longer than the quickest is a sign of queues, which may be on
@@ -27,6 +30,7 @@ const PROMPT: Duration = Duration::from_millis(300);
 pub struct Pacer {
     line: Line,
     rush_until: Option<Duration>,
+    results_until: Duration,
 }
 
 #[derive(Default)]
@@ -95,17 +99,22 @@ impl Pacer {
         self.line.remove(id);
     }
 
-    /// Returns whether a rush has begun or ended. Workers are told, and then get in line too.
+    /// Returns whether a rush has begun or ended. Workers are told.
     pub fn handle_tick(
         &mut self,
         has_line_elsewhere: bool,
+        is_busy: bool,
         connections: &mut Connections,
         now: Now,
     ) -> bool {
         self.line.window.expire(now);
         self.release(connections, now);
         let was_rush = self.is_rush();
-        if self.has_line() || has_line_elsewhere {
+        let has_line = self.has_line() || has_line_elsewhere;
+        if has_line {
+            self.results_until = now.tick + RESULTS_WITHIN;
+        }
+        if has_line || (was_rush && is_busy && now.tick < self.results_until) {
             self.rush_until = Some(now.tick + RUSH_OUTLASTS);
         }
         self.rush_until.take_if(|until| *until <= now.tick);

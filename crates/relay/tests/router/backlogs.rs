@@ -6,6 +6,7 @@ use crate::{
 };
 use sealrun_link::frame::Frame;
 use sealrun_protocol::{
+    Envelope,
     route::{Lane, LinkCommand, LinkEvent, Route},
     timers::TURN_LASTS,
 };
@@ -137,6 +138,35 @@ fn only_a_busy_node_lets_messages_wait_for_each_other() {
 }
 
 #[test]
+fn on_a_busy_node_attachments_wait_for_their_keys_unless_they_fill_a_packet() {
+    let mut net = Net::new(1);
+    let (worker, clients) = (net.serve(0, 0, Lane::Control), [(); 100].map(|()| net.client(0)));
+    for _ in 0..10 {
+        for &client in clients.iter().cycle().take(2000) {
+            net.send(client, Route::control(address(0)), vec![0]);
+        }
+        net.events(worker);
+        net.run(TICK);
+    }
+    let (client, node, now) = (clients[0], net.router(0).status().node, net.now);
+    let mut linger_after = |messages: &[(&[u8], usize)]| {
+        net.events(client);
+        for &(head, bytes) in messages {
+            let to = vec![(Route::Back { node, connection: client.1 }, head.to_vec().into())];
+            net.command(worker, Frame::Send { to, data: vec![0; bytes].into() });
+        }
+        net.router(0).lingers_until(client.1, now).map(|until| until - now.tick)
+    };
+    let (attachments, keys) = (&*Envelope::Attachments.encode(), (&[0][..], 0));
+    let usual = linger_after(&[keys]).unwrap();
+    let long = linger_after(&[(attachments, 4096); 2]).unwrap();
+    assert!(4 * usual < long && long < 5 * TICK, "{usual:?} {long:?}");
+    assert_eq!(linger_after(&[(attachments, 4096), keys]), Some(usual));
+    assert_eq!(linger_after(&[keys, (attachments, 4096)]), Some(usual));
+    assert_eq!(linger_after(&[(attachments, 40_000); 2]), None);
+}
+
+#[test]
 fn workers_at_every_node_hear_when_a_rush_begins_and_ends() {
     let mut net = Net::new(2);
     let follow = |net: &mut Net, node| {
@@ -158,4 +188,21 @@ fn workers_at_every_node_hear_when_a_rush_begins_and_ends() {
         net.run(SECOND);
     }
     assert!(!net.events(clients[19]).contains(&LinkEvent::Rush(true)));
+}
+
+#[test]
+fn a_rush_outlasts_its_line_on_a_busy_node_but_not_for_ever() {
+    let mut net = Net::new(1);
+    let worker = net.serve(0, 0, Lane::Control);
+    net.command(worker, Frame::ListMirrors);
+    let clients = line_up(&mut net, 20, 1000);
+    net.run(TICK);
+    assert_eq!(net.events(worker).last(), Some(&LinkEvent::Rush(true)));
+    clients.iter().for_each(|&client| name(&mut net, client, 0));
+    let ticks = (0..150).position(|_| {
+        (0..1200).for_each(|_| net.send(clients[0], Route::control(address(0)), vec![0]));
+        net.run(TICK);
+        net.events(worker).contains(&LinkEvent::Rush(false))
+    });
+    assert!(ticks > Some(50), "{ticks:?}");
 }

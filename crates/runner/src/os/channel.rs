@@ -1,10 +1,13 @@
 //! Sockets that keep messages whole, and a way to wake a thread.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::event::EventfdFlags;
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -40,6 +43,25 @@ impl Channel {
         Ok(())
     }
 
+    /// Like [`Self::try_send`], for [`Self::receive_any`]. A long message travels as a file in memory.
+    pub fn try_send_any(&self, message: &[u8]) -> io::Result<()> {
+        if message.len() <= MAX_MESSAGE_BYTES / 2 {
+            return self.try_send(message);
+        }
+        let mut file = File::from(memfd_create("sealrun-message", MemfdFlags::CLOEXEC)?);
+        file.write_all(message)?;
+        file.rewind()?;
+        self.send_files(&[0], &[file.as_fd()], SendFlags::DONTWAIT)
+    }
+
+    /// Like [`Self::receive`].
+    pub fn receive_any<'b>(&self, buffer: &'b mut [u8]) -> Option<Cow<'b, [u8]>> {
+        let (message, mut files) = self.receive_files(buffer).ok()?;
+        let Some(file) = files.pop() else { return Some(message.into()) };
+        let mut message = Vec::new();
+        File::from(file).read_to_end(&mut message).ok().map(|_| message.into())
+    }
+
     /// Waits for a message. `None` means that the other end is gone.
     pub fn receive<'b>(&self, buffer: &'b mut [u8]) -> Option<&'b [u8]> {
         self.receive_with(buffer, RecvFlags::empty()).ok()
@@ -69,26 +91,46 @@ impl Channel {
         second: Option<BorrowedFd>,
     ) -> io::Result<()> {
         let files = Vec::from_iter([first].into_iter().chain(second));
+        self.send_files(message, &files, SendFlags::empty())
+    }
+
+    fn send_files(&self, message: &[u8], files: &[BorrowedFd], flags: SendFlags) -> io::Result<()> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(&files));
-        net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL)?;
+        control.push(SendAncillaryMessage::ScmRights(files));
+        net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL | flags)?;
         Ok(())
     }
 
     pub fn receive_with_files(&self) -> io::Result<(Vec<u8>, OwnedFd, Option<OwnedFd>)> {
-        let mut message = vec![0; MAX_MESSAGE_BYTES];
+        let mut buffer = vec![0; MAX_MESSAGE_BYTES];
+        let (message, files) = self.receive_files(&mut buffer)?;
+        let mut files = files.into_iter();
+        Ok((message.into(), files.next().ok_or(io::ErrorKind::UnexpectedEof)?, files.next()))
+    }
+
+    fn receive_files<'b>(&self, buffer: &'b mut [u8]) -> io::Result<(&'b [u8], Vec<OwnedFd>)> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
-        let parts = &mut [IoSliceMut::new(&mut message)];
-        let received = net::recvmsg(self, parts, &mut control, RecvFlags::CMSG_CLOEXEC)?;
-        message.truncate(received.bytes);
+        let length = loop {
+            match net::recvmsg(
+                self,
+                &mut [IoSliceMut::new(buffer)],
+                &mut control,
+                RecvFlags::CMSG_CLOEXEC,
+            ) {
+                Err(Errno::INTR | Errno::CONNRESET) => {}
+                Ok(received) if received.bytes == 0 => {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                received => break received?.bytes,
+            }
+        };
         let files = control.drain().find_map(|part| match part {
-            RecvAncillaryMessage::ScmRights(mut files) => Some((files.next()?, files.next())),
+            RecvAncillaryMessage::ScmRights(files) => Some(files.collect()),
             _ => None,
         });
-        let (first, second) = files.ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok((message, first, second))
+        Ok((&buffer[..length], files.unwrap_or_default()))
     }
 
     /// Ends both directions for every process that holds either end.

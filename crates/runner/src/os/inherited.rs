@@ -6,11 +6,11 @@ use std::{io, ptr};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use sealrun_protocol::limits::MAX_PAYLOAD_BYTES;
+use sealrun_protocol::limits::MAX_BLOB_BYTES;
 
 const SPARE_FILES: usize = 256;
-/// The largest result, with room to spare for its sealing.
-const LARGEST_FILE_BYTES: u64 = MAX_PAYLOAD_BYTES / 4 * 5;
+/// The largest blob, with room to spare for its sealing.
+const LARGEST_FILE_BYTES: u64 = MAX_BLOB_BYTES / 4 * 5;
 
 /// Raises this process's soft limit on open files to the hard one, and returns what it was at
 /// first. Tasks get that back, since a program that uses `select` breaks above 1,024.

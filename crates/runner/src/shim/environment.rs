@@ -1,6 +1,6 @@
 //! A launch's arguments and variables, once its workspace is known.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Component, Path};
 
@@ -33,8 +33,14 @@ impl Environment {
             if !text.contains(INPUTS_TOKEN) {
                 return text.clone();
             }
-            let text = links.iter().fold(text.clone(), |text, (from, to)| text.replace(from, to));
-            text.replace(INPUTS_TOKEN, &format!("{workspace}/{INPUTS}"))
+            let mut parts = text.split(INPUTS_TOKEN);
+            let mut filled = parts.next().unwrap_or_default().to_owned();
+            for part in parts {
+                let (folder, rest) = part[1..].split_at(part[1..].find('/').unwrap_or(0));
+                let folder = links.get(folder).map_or(folder, String::as_str);
+                filled.extend([&workspace, "/", INPUTS, "/", folder, rest]);
+            }
+            filled
         };
         let mut env = Vec::with_capacity(launch.env.len() + OWN_VARIABLES);
         env.extend(launch.env.iter().map(fill));
@@ -63,14 +69,14 @@ impl Environment {
 }
 
 /// Files that came from one folder share one parameter's, and the others' are links to it. This
-/// gives the text that leads through each link, and the text that leads straight there.
-fn folder_links(launch: &Launch, workspace: &Path) -> BTreeSet<(String, String)> {
+/// gives each link's name and target.
+fn folder_links(launch: &Launch, workspace: &Path) -> BTreeMap<String, String> {
     let resolve = |file: &String| {
         let folder = file.split_once('/')?.0;
         let target = fs::read_link(workspace.join(INPUTS).join(folder)).ok()?;
         let is_plain = target.components().all(|part| matches!(part, Component::Normal(_)));
         let target = target.to_str().filter(|_| is_plain)?;
-        Some((format!("{INPUTS_TOKEN}/{folder}/"), format!("{INPUTS_TOKEN}/{target}/")))
+        Some((folder.into(), target.into()))
     };
     launch.input_files.iter().filter_map(resolve).collect()
 }

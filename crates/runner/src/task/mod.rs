@@ -1,20 +1,24 @@
 //! The `[tasks]` table of `worker.toml`, and the commands that it allows.
 
 mod daemons;
+mod elsewhere;
+mod needs;
 mod param;
 mod template;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::job::Params;
-use sealrun_protocol::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
+use sealrun_protocol::limits::{MAX_CONTENT_BYTES, MAX_NAME_BYTES};
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
-use sealrun_protocol::{Hash, JobId, MAX_NAMED_READERS, Reader, codec};
+use sealrun_protocol::param::{items, name_of};
+use sealrun_protocol::{Amount, Hash, JobId, MAX_NAMED_READERS, Reader, codec};
 use serde::Deserialize;
 
 use crate::verdict::EndRules;
+pub use needs::Resources;
 pub use param::ValueError;
 use param::{Param, Scalar};
 use template::Template;
@@ -22,15 +26,14 @@ use template::Template;
 /// Stands for the folder of inputs, which depends on the slot. No value can contain it.
 pub(crate) const INPUTS_TOKEN: &str = "\0";
 
-/// Leaves room under the limit of a payload for the archive's own entries.
-const DEFAULT_MAX_OUTPUT: u64 = 16 << 30;
+/// Unless `max_output` is set, logs past this are taken for a runaway's, though files may go on.
+/// It is part of such a task's digest, so a change would cancel queued jobs.
+const DEFAULT_EXPECTED_OUTPUT: u64 = 16 << 30;
 const DEFAULT_STOP_GRACE: Duration = Duration::from_secs(5);
 const DEFAULT_LINGER: Duration = Duration::from_secs(3600);
 const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// Arguments and variables together. Linux refuses any one of them that is longer.
 const MAX_COMMAND_BYTES: usize = 127 * 1024;
-
-const _: () = assert!(DEFAULT_MAX_OUTPUT < MAX_PAYLOAD_BYTES);
 
 /// The approved tasks, by name.
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -43,6 +46,8 @@ pub struct Tasks(BTreeMap<String, Task>);
 pub struct Task {
     /// At most this many jobs of the task run at once. The caller enforces it.
     pub slots: Option<u32>,
+    /// What each job takes beside its slot. The caller sets it aside.
+    pub needs: Option<Amount>,
     pub require_key: bool,
     /// What the caller pauses when a job of the task is interrupted.
     pub pause_on_interrupt: Option<PauseScope>,
@@ -59,6 +64,7 @@ pub struct Task {
     rewinds: bool,
     stop_grace: Duration,
     max_output: u64,
+    expected_output: u64,
     stops_at_limit: bool,
     reserve: Option<u64>,
     digest: Hash,
@@ -109,9 +115,12 @@ pub struct Launch {
     /// Whether it gives way to other programs that want a core.
     #[n(14)]
     pub yields: bool,
-    /// Whether files past `max_output` stop the task. Logs always do.
+    /// Whether files past `max_output` stop the task.
     #[n(15)]
     pub(crate) stops_at_limit: bool,
+    /// Logs past this always do.
+    #[n(19)]
+    pub(crate) max_logs: u64,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -132,6 +141,10 @@ pub enum ParamError {
 impl Tasks {
     pub fn get(&self, name: &str) -> Option<&Task> {
         self.0.get(name)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Task)> {
+        self.0.iter().map(|(name, task)| (&**name, task))
     }
 
     /// Says which tasks' programs this account could not start just now, and why.
@@ -166,6 +179,7 @@ impl Tasks {
             description: task.description.clone(),
             require_key: task.require_key,
             readers: task.readers.clone(),
+            needs: task.needs,
             params: task.params.values().map(|param| param.info.clone()).collect(),
         };
         self.0.iter().map(describe).collect()
@@ -174,7 +188,7 @@ impl Tasks {
 
 impl Task {
     /// Changes with anything that changes what a job does, but not with descriptions,
-    /// `slots`, `require_key`, `reserve`, `linger`, `daemons`, `rewinds`, `stop_grace`,
+    /// `slots`, `needs`, `require_key`, `reserve`, `linger`, `daemons`, `rewinds`, `stop_grace`,
     /// `pause_on_interrupt` or `readers`.
     pub fn digest(&self) -> Hash {
         self.digest
@@ -183,6 +197,11 @@ impl Task {
     /// The most that a job's logs and files may hold together, in bytes.
     pub fn max_output(&self) -> u64 {
         self.max_output
+    }
+
+    /// The most room that is kept free for a run of which nothing is known.
+    pub fn expected_output(&self) -> u64 {
+        self.expected_output
     }
 
     /// The bytes that must be free for a job to start, if the owner has said.
@@ -200,13 +219,14 @@ impl Task {
     /// Whether each value is what its sender meant it to be, where `files` names those that are
     /// files. A sender may have known an earlier definition.
     pub fn check_kinds(&self, params: &Params, files: Option<&[String]>) -> Result<(), ParamError> {
-        let Some(files) = files else { return Ok(()) };
+        let Some(files) = files.map(BTreeSet::from_iter) else { return Ok(()) };
         for (name, _) in params.iter().filter(|(_, value)| !value.is_empty()) {
-            let error = match (self.params.get(name).map(Param::is_file), files.contains(name)) {
-                (Some(true), false) => ValueError::SentAsText,
-                (Some(false), true) => ValueError::SentAsFile,
-                _ => continue,
-            };
+            let error =
+                match (self.params.get(name_of(name)).map(Param::is_file), files.contains(name)) {
+                    (Some(true), false) => ValueError::SentAsText,
+                    (Some(false), true) => ValueError::SentAsFile,
+                    _ => continue,
+                };
             return Err(ParamError::Invalid(name.clone(), error));
         }
         Ok(())
@@ -221,14 +241,18 @@ impl Task {
     pub fn launch(&self, job: JobId, params: &Params) -> Result<Launch, ParamError> {
         let values = self.values(params, Param::text)?;
         let mut args = Vec::with_capacity(self.command.len());
+        let mut bytes = 0;
         for template in &self.command {
+            let first = args.len();
             template.push_arguments(&values, &self.params, &mut args)?;
+            // A list has limits of its own.
+            bytes += args[first..].iter().take(2).map(String::len).sum::<usize>();
         }
         let env = self.env.iter().filter(|(_, value)| !value.is_left_out(&values));
         let env: Vec<_> = env.map(|(k, v)| format!("{k}={}", v.fill(&values))).collect();
         let outputs = self.outputs.iter().filter_map(|output| output.fill_pattern(&values));
         let outputs = outputs.collect();
-        if args.iter().chain(&env).map(String::len).sum::<usize>() > MAX_COMMAND_BYTES {
+        if bytes + env.iter().map(String::len).sum::<usize>() > MAX_COMMAND_BYTES {
             return Err(ParamError::TooLong);
         }
         let in_inputs = |value: &String| Some(value.strip_prefix(INPUTS_TOKEN)?[1..].to_owned());
@@ -247,6 +271,7 @@ impl Task {
                 rewinds: self.rewinds,
             },
             max_output: self.max_output,
+            max_logs: self.expected_output,
             stops_at_limit: self.stops_at_limit,
             user: String::new(),
             pool: Hash::default(),
@@ -258,24 +283,32 @@ impl Task {
     }
 
     /// Each parameter's value or default, as `spell` writes it. One that is left out has none.
-    fn values(
-        &self,
-        given: &Params,
+    fn values<'a>(
+        &'a self,
+        given: &'a Params,
         spell: fn(&Param, &str) -> Result<String, ValueError>,
-    ) -> Result<BTreeMap<&str, String>, ParamError> {
-        if let Some(name) = given.keys().find(|name| !self.params.contains_key(*name)) {
+    ) -> Result<BTreeMap<&'a str, String>, ParamError> {
+        if let Some(name) = given.keys().find(|name| !self.params.contains_key(name_of(name))) {
             let known: Vec<_> = self.params.keys().map(String::as_str).collect();
             let known = if known.is_empty() { "none".into() } else { known.join(", ") };
             return Err(ParamError::Unknown { name: name.chars().take(64).collect(), known });
         }
         let mut values = BTreeMap::new();
         for (name, param) in &self.params {
+            let invalid = |error| ParamError::Invalid(name.clone(), error);
+            if items(given, name).any(|(item, _)| item != name) {
+                param.is_many().then_some(()).ok_or_else(|| invalid(ValueError::Repeated))?;
+                for (item, value) in items(given, name) {
+                    values.insert(item.as_str(), spell(param, value).map_err(invalid)?);
+                }
+                continue;
+            }
             let value = given.get(name).or(param.info.default.as_ref());
             if param.is_left_out(value.map(String::as_str)) {
                 continue;
             }
             let value = value.ok_or_else(|| ParamError::Missing(name.clone()))?;
-            let text = spell(param, value).map_err(|e| ParamError::Invalid(name.clone(), e))?;
+            let text = spell(param, value).map_err(invalid)?;
             values.insert(name.as_str(), text);
         }
         Ok(values)
@@ -304,6 +337,7 @@ struct Definition {
     max_output: Option<Scalar>,
     reserve: Option<Scalar>,
     slots: Option<u32>,
+    needs: Option<needs::Needs>,
     #[serde(default)]
     require_key: bool,
     pause_on_interrupt: Option<PauseScope>,
@@ -343,14 +377,16 @@ impl TryFrom<Definition> for Task {
         let timeout = duration("timeout", written.timeout)?;
         // A limit that nobody chose must not spoil a reagent.
         let stops_at_limit = written.max_output.is_some() || !written.require_key;
-        let max_output = size("max_output", written.max_output)?.unwrap_or(DEFAULT_MAX_OUTPUT);
-        if max_output > MAX_PAYLOAD_BYTES {
-            return Err(format!("`max_output` can be at most {} GiB", MAX_PAYLOAD_BYTES >> 30));
+        let chosen = size("max_output", written.max_output)?;
+        let max_output = chosen.unwrap_or(MAX_CONTENT_BYTES);
+        let expected_output = chosen.unwrap_or(DEFAULT_EXPECTED_OUTPUT);
+        if max_output > MAX_CONTENT_BYTES {
+            return Err(format!("`max_output` can be at most {} TiB", MAX_CONTENT_BYTES >> 40));
         }
 
         let undescribed = |p: &Param| ParamInfo { description: String::new(), ..p.info.clone() };
         let params: Vec<_> = written.params.values().map(undescribed).collect();
-        let behaviour = (&written.command, &written.env, params, timeout, max_output);
+        let behaviour = (&written.command, &written.env, params, timeout, expected_output);
         let mut behaviour = codec::encode(&behaviour);
         // Stored jobs name their task by digest, so a task without these keeps the one that it had.
         let flags = written.params.iter().filter_map(|(name, p)| Some((name, p.flag.as_ref()?)));
@@ -369,6 +405,7 @@ impl TryFrom<Definition> for Task {
             daemons: written.daemons,
             rewinds: written.rewinds,
             slots: written.slots,
+            needs: written.needs.map(|it| it.checked(&written.env)).transpose()?,
             require_key: written.require_key,
             pause_on_interrupt: written.pause_on_interrupt,
             readers: written.readers,
@@ -376,6 +413,7 @@ impl TryFrom<Definition> for Task {
             params: written.params,
             timeout,
             max_output,
+            expected_output,
             stops_at_limit,
         })
     }

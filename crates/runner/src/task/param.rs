@@ -66,11 +66,15 @@ impl Param {
         matches!(self.kind, Kind::File(_))
     }
 
+    pub fn is_many(&self) -> bool {
+        self.info.many == Some(true)
+    }
+
     pub fn is_free_text(&self) -> bool {
         matches!(self.kind, Kind::String(_))
     }
 
-    fn new(info: ParamInfo) -> Result<Self, String> {
+    pub(super) fn new(info: ParamInfo) -> Result<Self, String> {
         Ok(Self { kind: Kind::of(&info)?, info, flag: None })
     }
 }
@@ -90,6 +94,8 @@ struct Definition {
     choices: Vec<Scalar>,
     #[serde(default)]
     optional: bool,
+    #[serde(default)]
+    many: bool,
     flag: Option<String>,
 }
 
@@ -108,6 +114,7 @@ impl TryFrom<Definition> for Param {
             pattern: written.pattern,
             choices: written.choices.into_iter().map(text).collect(),
             optional: written.optional.then_some(true),
+            many: written.many.then_some(true),
         })?;
         param.flag = written.flag;
         if param.flag.as_ref().is_some_and(|flag| flag.is_empty() || flag.contains('\0')) {
@@ -126,6 +133,7 @@ impl TryFrom<Definition> for Param {
             ("max", info.max.is_some(), is_number),
             ("pattern", info.pattern.is_some(), matches!(kind, Kind::String(_) | Kind::File(_))),
             ("choices", !info.choices.is_empty(), matches!(kind, Kind::Choice)),
+            ("many", written.many, matches!(kind, Kind::File(_))),
             ("default", info.default.is_some(), !matches!(kind, Kind::File(_))),
         ] {
             if given && !allowed {

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use sealrun_protocol::param::name_of;
+
 use super::ParamError;
 use super::param::Param;
 
 type Declared = BTreeMap<String, Param>;
+/// A list has its items here, under their own names.
 type Values<'a> = BTreeMap<&'a str, String>;
 
 #[derive(Debug, Clone)]
@@ -35,6 +38,9 @@ pub fn command(args: &[String], params: &Declared) -> Result<Vec<Template>, Stri
         Some(_) => return Err("a parameter cannot choose the program".into()),
     }
     for (arg, template) in args.iter().zip(&command) {
+        if template.0.len() > 1 {
+            template.refuse_lists(params)?;
+        }
         if let [Piece::Switch(name, _), _, ..] = &template.0[..] {
             return Err(format!("{arg}: the flag `{name}` must be an argument of its own"));
         }
@@ -54,6 +60,7 @@ pub fn env(
 ) -> Result<BTreeMap<String, Template>, String> {
     let parse = |(name, value): (&String, &String)| {
         let template = Template::parse(value, params)?;
+        template.refuse_lists(params)?;
         let has_value = template.0.iter().any(|piece| !matches!(piece, Piece::Text(_)));
         match name.as_str() {
             "SEALRUN_JOB_ID" | "SEALRUN_OUT" => Err(format!("the worker sets {name} itself")),
@@ -117,14 +124,20 @@ impl Template {
         }
     }
 
-    /// Adds no argument, one, or a flag and its value.
+    /// Adds no argument, one, or a flag and its value. A list adds that for each of its items.
     pub fn push_arguments(
         &self,
         values: &Values,
         params: &Declared,
         args: &mut Vec<String>,
     ) -> Result<(), ParamError> {
-        if self.is_left_out(values) {
+        if let [Piece::Value(name)] = &self.0[..]
+            && params[name].is_many()
+        {
+            let items = values.iter().filter(|(item, _)| name_of(item) == name);
+            args.extend(items.flat_map(|(_, it)| params[name].flag.iter().chain([it])).cloned());
+            return Ok(());
+        } else if self.is_left_out(values) {
             return Ok(());
         }
         let arg = self.fill(values);
@@ -140,6 +153,15 @@ impl Template {
         }
         args.push(arg);
         Ok(())
+    }
+
+    fn refuse_lists(&self, params: &Declared) -> Result<(), String> {
+        self.0.iter().try_for_each(|piece| match piece {
+            Piece::Value(name) if params[name].is_many() => Err(format!(
+                "`{name}` takes many files, so {{{name}}} must be an argument of its own"
+            )),
+            _ => Ok(()),
+        })
     }
 
     /// Other braces stay as they are, so that scripts and JSON need no escapes.

@@ -157,7 +157,7 @@ fn a_bad_definition_names_its_cause() {
         ("command = ['p']\nenv.SEALRUN_OUT = 'a'", "sets SEALRUN_OUT itself"),
         ("command = ['p']\ntimeuot = '1h'", "unknown field `timeuot`"),
         ("command = ['p']\ntimeout = 'soon'", "`timeout` is not a time"),
-        ("command = ['p']\nmax_output = '1TiB'", "at most 20 GiB"),
+        ("command = ['p']\nmax_output = '5TiB'", "at most 4 TiB"),
         ("command = ['p']\noutputs = ['../a']", "inside SEALRUN_OUT"),
         ("command = ['p']\noutputs = ['[a']", "the output \"[a\""),
         ("command = ['p']\noutputs = ['{x}']\nparams.x.type = 'file'", "after a file parameter"),
@@ -179,6 +179,7 @@ fn a_bad_definition_names_its_cause() {
 fn the_digest_follows_behaviour_only() {
     let digest = |extra: &str| task(&format!("{extra}\n{SEQUENCE}")).digest();
     assert_eq!(digest(""), digest("description = 'new words'\nslots = 2"));
+    assert_eq!(digest(""), digest("max_output = '16GiB'"), "as under 0.4.0");
     for change in [
         "timeout = '1h'",
         "max_output = 5",
@@ -218,4 +219,20 @@ fn tasks_that_seem_to_need_daemons_are_named_until_they_have_the_line() {
     assert_eq!(named, ["agent", "fit", "killer"]);
     let error = toml::from_str::<Task>("command = ['a']\ndaemons = ['/usr/bin/R']").unwrap_err();
     assert!(error.to_string().contains("takes programs' names"), "{error}");
+}
+
+#[test]
+fn a_list_becomes_an_argument_for_each_file() {
+    let define = |argument: &str, many: bool| {
+        toml::from_str::<Task>(&format!(
+            "command = ['gatk', '{argument}']\nparams.bams = {{ type = 'file', many = {many}, flag = '-I' }}"
+        ))
+    };
+    let given =
+        Params::from_iter(sealrun_protocol::param::list("bams", vec!["z/z".into(), "a/a".into()]));
+    let args = define("{bams}", true).unwrap().launch(JobId::default(), &given).unwrap().args;
+    assert_eq!(args, ["gatk", "-I", "\0/z/z", "-I", "\0/a/a"]);
+    let repeated = ParamError::Invalid("bams".into(), ValueError::Repeated);
+    assert_eq!(define("{bams}", false).unwrap().check(&given), Err(repeated));
+    assert!(define("--in={bams}", true).unwrap_err().to_string().contains("argument of its own"));
 }

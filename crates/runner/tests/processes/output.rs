@@ -424,12 +424,15 @@ fn passing_the_limit_keeps_the_exit_code_and_the_output() {
 
 fn the_default_limit_does_not_stop_a_reagents_run() {
     let rig = Rig::new(1);
-    let done = rig.run(1, "truncate -s 17G a; sleep 3; echo whole >b", "require_key = true");
+    let done = rig.run(1, "truncate -s 4097G a; sleep 3; echo whole >b", "require_key = true");
     assert_eq!((&done.end, done.remarks.over_limit), (&End::Exited(0), true));
     assert_eq!(read(out(&done).join("b")), "whole\n");
-    for (n, settings) in [(2, ""), (3, "require_key = true\nmax_output = '16GiB'")] {
-        assert_eq!(rig.run(n, "truncate -s 17G a; sleep 600", settings).end, End::OutputLimit);
+    for (n, gib, settings) in [(2, 4097, ""), (3, 17, "require_key = true\nmax_output = '16GiB'")] {
+        let script = format!("truncate -s {gib}G a; sleep 600");
+        assert_eq!(rig.run(n, &script, settings).end, End::OutputLimit);
     }
+    let done = rig.run(4, "truncate -s 4095G a", "");
+    assert_eq!((&done.end, done.remarks.over_limit), (&End::Exited(0), false));
 }
 
 fn no_log_is_dropped_however_far_past_the_limit() {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use sealrun_client::{Client, Spec};
 use sealrun_protocol::{Now, Rng};
-use sealrun_storage::folder::RealFolder;
+use sealrun_storage::folder::{Folder, RealFolder};
 
 use super::{Attempt, Series};
 
@@ -11,6 +11,18 @@ impl Series {
     /// Chooses each row's job and records the run. It sends no request.
     pub async fn begin(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
         let home = &*RealFolder::at(client.home().dir());
+        Self::gather(client, home, &mut attempt).await?;
+        Self::join(home, &attempt, &mut Rng::system())
+    }
+
+    /// See [`Series::find`].
+    pub async fn look_up(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
+        let home = &*RealFolder::at(client.home().dir());
+        Self::gather(client, home, &mut attempt).await?;
+        Self::find(home, &attempt)
+    }
+
+    async fn gather(client: &Client, home: &dyn Folder, attempt: &mut Attempt<'_>) -> Result<()> {
         if attempt.works.iter().any(Option::is_some) {
             let requests = client.digest_of_others().await?;
             if Self::lacks_runs(home, requests)? {
@@ -21,11 +33,11 @@ impl Series {
                 rows.extend(names.map(|names| (index, job.address, names)));
             }
             attempt.pasts = client.ask_about_rows(rows.into_iter()).await;
-            let intents = Self::to_look_up(home, &attempt)?;
+            let intents = Self::to_look_up(home, attempt)?;
             attempt.book = client.row_book(intents, attempt.past_jobs()).await?;
         }
         attempt.wall_ms = Now::system().wall_ms;
-        Self::join(home, &attempt, &mut Rng::system())
+        Ok(())
     }
 
     /// Makes a spec that of the row with this index.

@@ -229,6 +229,31 @@ impl Series {
         Ok(Self { intents, rows: told, kept, open: Some((store, open)) })
     }
 
+    /// The jobs that a resume would keep. It records no run, so a row that has had none has no intent.
+    pub fn find(home: &dyn Folder, attempt: &Attempt) -> Result<Self> {
+        let (store, rows, mut earlier) = (Runs::of(home), Rows::of(attempt), Vec::new());
+        if attempt.works.iter().any(Option::is_some) {
+            let _lock = store.lock()?;
+            for file in store.files()? {
+                earlier
+                    .extend(store.load(file)?.into_iter().filter_map(|it| rows.overlap(file, it)));
+            }
+        }
+        earlier.sort_by_key(Overlap::order);
+        let kept = match choice::continued(&earlier).filter(|run| !run.is_imported()) {
+            Some(run) => rows.assign([run]),
+            None if earlier.is_empty() || attempt.rerun == Rerun::Resume => rows.assign(&earlier),
+            None => bail!(
+                "some rows without keys were run as part of other sheets:{}\n--resume takes those \
+                 jobs for this sheet's",
+                list(&earlier, attempt.jobs)
+            ),
+        };
+        let intents = Vec::from_iter(kept.into_iter().map(|ran| Some(ran?.intent)));
+        let (kept, rows) = (intents.iter().flatten().count(), vec![None; intents.len()]);
+        Ok(Self { kept, intents, rows, open: None })
+    }
+
     /// Lets `--again` begin another.
     pub fn finish(&self) {
         if let Some((store, files)) = &self.open {
@@ -294,14 +319,19 @@ fn kept<'a>(
     if is_sure && !is_overtaken || earlier.is_empty() || attempt.rerun == Rerun::Resume {
         return Ok(kept);
     }
-    let line = |it: &Overlap| format!("\n  {}", it.describe(attempt.jobs));
-    let mut list = String::from_iter(earlier.iter().rev().take(LISTED).map(line));
-    if let more @ 1.. = earlier.len().saturating_sub(LISTED) {
-        list += &format!("\n  and {more} earlier runs");
-    }
+    let list = list(earlier, attempt.jobs);
     bail!(
         "some rows without keys have been run before, and may have started:{list}\n--resume keeps \
          their jobs; --again runs them a second time. If one is new work, such as this \
          plate's control, give it a key"
     )
+}
+
+fn list(earlier: &[Overlap], jobs: &[Job]) -> String {
+    let line = |it: &Overlap| format!("\n  {}", it.describe(jobs));
+    let mut list = String::from_iter(earlier.iter().rev().take(LISTED).map(line));
+    if let more @ 1.. = earlier.len().saturating_sub(LISTED) {
+        list += &format!("\n  and {more} earlier runs");
+    }
+    list
 }

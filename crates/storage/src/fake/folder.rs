@@ -36,6 +36,7 @@ pub(super) struct Tree {
     pub(super) used_bytes: u64,
     fail_next_sync: bool,
     fail_next_removal: bool,
+    has_links: bool,
 }
 
 type Inode = u64;
@@ -72,6 +73,11 @@ impl FakeDisk {
     /// The next sync of a file in a folder fails, and loses what it should have saved.
     pub fn fail_next_file_sync(&self) {
         self.state().tree.fail_next_sync = true;
+    }
+
+    /// Its folders have no hard links until this. Each name then counts towards the room that is used.
+    pub fn allow_links(&self) {
+        self.state().tree.has_links = true;
     }
 
     /// The next removal of a file in a folder fails.
@@ -254,6 +260,18 @@ impl Folder for FakeFolder {
         self.change(|State { tree, .. }| {
             let inode = tree.find(&self.1.join(from))?;
             tree.change_names(vec![(self.1.join(from), None), (self.1.join(to), Some(inode))]);
+            Ok(())
+        })
+    }
+
+    fn link(&self, original: &Path, name: &str) -> io::Result<()> {
+        if !self.0.state().tree.has_links {
+            return Err(ErrorKind::Unsupported.into());
+        } else if self.open(name).is_ok() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        self.change(|State { tree, .. }| {
+            tree.change_names(vec![(self.1.join(name), Some(tree.find(original)?))]);
             Ok(())
         })
     }

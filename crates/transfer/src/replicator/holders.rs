@@ -114,6 +114,7 @@ impl Replicator {
     fn place(&mut self, blob: BlobId, now: Duration) {
         let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
         let is_due = lacking > 0;
+        let is_due = is_due && self.supplier(blob).is_none();
         let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
         let offers = Vec::from_iter(self.mirrors.iter().map(|mirror| {
             let urgency = self.urgency(blob, mirror, &chosen, is_due)?;
@@ -130,7 +131,7 @@ impl Replicator {
             if was_chosen && !is_chosen && mirror.health == Health::Slow {
                 tracked.too_slow.push(mirror.address);
             }
-            mirror.assign(tracked, is_chosen, offer);
+            mirror.assign(tracked, is_chosen, offer, self.families.has(blob));
             if is_due && chosen.is_empty() && mirror.absent {
                 mirror.ask([blob], now);
             }
@@ -153,8 +154,11 @@ impl Replicator {
         if !chosen.contains(&mirror.address) {
             let wants_spare = tracked.item.wants_spare.is_some();
             (wants_spare && !is_short && !mirror.former).then_some(Urgency::Spare)
-        } else if tracked.is_awaited {
-            (tracked.item.count as usize > FEW_PIECES).then_some(Urgency::Awaited)
+        } else if tracked.is_awaited && !(tracked.prefers_fetches && tracked.rank.is_early) {
+            (tracked.item.count as usize > FEW_PIECES
+                || tracked.prefers_fetches
+                || self.families.has(blob))
+            .then_some(Urgency::Awaited)
         } else {
             Some(Urgency::Repair)
         }
@@ -183,28 +187,32 @@ impl Replicator {
     /// Whether it is down, and another member could fetch most of what it is known to have.
     fn is_replaceable(&self, blob: BlobId, mirror: &Mirror) -> bool {
         let is_well = |it: &Mirror| it.health < Health::Failing;
-        let offer =
-            mirror.is_down.then(|| self.offer(blob, mirror, Urgency::Awaited, is_well)).flatten();
-        offer.is_some_and(|offer| {
+        let (mut only_there, mut offered) = (0, 0);
+        for &blob in self.families.kin(&blob).iter().filter(|_| mirror.is_down) {
+            let Some(offer) = self.offer(blob, mirror, Urgency::Awaited, is_well) else { break };
             let mut alone: Pieces = mirror.copies.get(&blob).cloned().unwrap_or_default();
             subtract(&mut alone, &offer.pieces);
-            count(&alone) < count(&offer.pieces)
-        })
+            only_there += count(&alone);
+            offered += count(&offer.pieces);
+        }
+        only_there < offered
     }
 
     /// The `lacking` best members that lack some of it. None while one may yet say that it has it.
     fn candidates(&self, blob: BlobId, lacking: usize, now: Duration) -> Vec<Address> {
         let Some(tracked) = self.blobs.get(&blob) else { return Vec::new() };
+        let kin = self.families.kin(&blob);
+        let of_kin = |mirror: &Mirror| kin.iter().map(|&it| mirror.pieces_of(it)).sum::<usize>();
         // No job waits for a retained result, and a node's restart must not move them all.
         let written_off = if tracked.is_awaited { Health::Failing } else { Health::Gone };
         // A mirror that has restarted reads what it has of a partial blob before it answers.
         // Until a quorum has answered, every holder may be among the silent, with nearly all of it.
         // After that, a silent one can only spare the emptiest of the quorum from catching up.
         let answered = self.members().filter(|it| it.copies.contains_key(&blob));
-        let mut held = Vec::from_iter(answered.map(|it| it.pieces_of(blob)));
+        let mut held = Vec::from_iter(answered.map(of_kin));
         held.sort_by_key(|&pieces| Reverse(pieces));
         let begun = match held.get(quorum::size(self.members().count()) - 1) {
-            None => tracked.item.count as usize,
+            None => kin.iter().filter_map(|it| Some(self.blobs.get(it)?.item.count as usize)).sum(),
             Some(least) => held[0] - least,
         };
         let is_worth_waiting_for = |mirror: &Mirror, pieces: usize| {
@@ -231,21 +239,25 @@ impl Replicator {
         members.retain(|mirror| awaited.iter().all(|it| it.address != mirror.address));
         members.sort_by_cached_key(|mirror| {
             let node = self.map.mirrors.get(&mirror.address).and_then(|&(node, _)| node);
-            let held = mirror.pieces_of(blob);
+            let held = of_kin(mirror);
+            let has_begun = |blob: &BlobId| {
+                self.blobs.get(blob).is_some_and(|it| it.chosen.contains(&mirror.address))
+                    && mirror.may_hold(*blob)
+            };
             (
                 mirror.refused.contains(&blob),
                 mirror.health >= Health::Failing && !is_worth_waiting_for(mirror, held),
                 // Two slow ones would otherwise take turns, and each get all of it.
                 mirror.health == Health::Slow || tracked.too_slow.contains(&mirror.address),
-                !(tracked.chosen.contains(&mirror.address) && mirror.may_hold(blob)),
-                Reverse(held),
+                !has_begun(&blob),
+                Reverse((mirror.pieces_of(blob), held, held > 0 || kin.iter().any(has_begun))),
                 on_the_way.map(|it| it.is_none() || it != node),
-                holder_rank(blob, mirror.address),
+                holder_rank(self.families.name(blob), mirror.address),
             )
         });
         members.truncate(lacking);
         // What the other holder got meanwhile would cross the uplink twice.
-        if members.iter().any(|it| it.absent && is_worth_waiting_for(it, it.pieces_of(blob))) {
+        if members.iter().any(|it| it.absent && is_worth_waiting_for(it, of_kin(it))) {
             return Vec::new();
         }
         members.into_iter().map(|mirror| mirror.address).collect()

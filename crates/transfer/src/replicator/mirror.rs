@@ -4,13 +4,14 @@ use super::{
     Rank, Tracked,
     fetches::{Fetches, Offer},
     holders::FEW_PIECES,
+    rereads::Rereads,
 };
 use crate::{
     pieces::{Pieces, count, covers, pieces, subtract},
     window::{Window, stamp},
     wire::{
-        Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Order, Readers, Report, Reread, Retention,
-        Urgency,
+        Item, MAX_ORDER_ITEMS, MAX_READERS, Moment, Need, Order, Readers, Report, Reread,
+        Retention, Turn, Urgency,
     },
 };
 use sealrun_protocol::{Address, BlobId, blob::RUN_PIECES};
@@ -69,6 +70,7 @@ pub(super) struct Mirror {
     /// What it lacks of the blobs that it is chosen for, and is yet to be sent. No set is empty.
     pub unsent: BTreeMap<Rank, Pieces>,
     pub fetches: Fetches,
+    pub rereads: Rereads,
     pub wants_digest: bool,
     /// It has been asked to read its copies, and has yet to say that it has.
     pub reread: Option<Reread>,
@@ -81,6 +83,9 @@ pub(super) struct Mirror {
     pub retry_at: Duration,
     /// Where its listing of its blobs goes on.
     pub listing: Option<BlobId>,
+    /// It is repeated until a report has the answer.
+    pub need: Option<Need>,
+    pub turn: Option<Turn>,
 }
 
 impl Mirror {
@@ -101,6 +106,7 @@ impl Mirror {
             moment: None,
             unsent: BTreeMap::new(),
             fetches: Fetches::default(),
+            rereads: Rereads::default(),
             wants_digest: false,
             reread: None,
             questions,
@@ -108,6 +114,8 @@ impl Mirror {
             refused: BTreeSet::new(),
             retry_at: now,
             listing: None,
+            need: None,
+            turn: None,
         }
     }
 
@@ -154,14 +162,9 @@ impl Mirror {
         let (mut items, mut lists, mut room) = (Vec::new(), BTreeMap::new(), MAX_READERS);
         for &blob in flying.iter().chain(self.questions.difference(&flying)).take(MAX_ORDER_ITEMS) {
             let Some(tracked) = wanted(blob).filter(|_| !self.retired) else {
-                items.push(Item {
-                    blob,
-                    count: 0,
-                    retention: Retention::Drop,
-                    readers: None,
-                    overdraft: None,
-                    wants_spare: None,
-                });
+                // One that was only released may still have pieces in flight.
+                let is_dropped = self.questions.contains(&blob);
+                items.extend(is_dropped.then(|| Item::new(blob, 0, Retention::Drop)));
                 continue;
             };
             items.push(tracked.item);
@@ -185,6 +188,8 @@ impl Mirror {
             list: self.listing,
             knows_of: self.moment,
             left_for: None,
+            supplies: None,
+            need: self.need,
             fetches: self.fetches.ordered(),
             wants_digest: self.wants_digest.then_some(true),
             reread: self.reread.map(|it| it.number),
@@ -203,7 +208,13 @@ impl Mirror {
     }
 
     /// Works out what it is to be sent of a blob, and what it is to fetch of the `offer`.
-    pub fn assign(&mut self, tracked: &Tracked, is_chosen: bool, offer: Option<Offer>) {
+    pub fn assign(
+        &mut self,
+        tracked: &Tracked,
+        is_chosen: bool,
+        offer: Option<Offer>,
+        has_kin: bool,
+    ) {
         let Tracked { item, rank, .. } = tracked;
         let is_spare = offer.as_ref().is_some_and(|offer| offer.urgency == Urgency::Spare);
         let mut unsent = Pieces::new();
@@ -219,7 +230,10 @@ impl Mirror {
         }
         // A job's last few pieces come sooner from here, with no check of the policy. So does one
         // lost run. A longer gap is fetched while the rest is sent.
-        let least = match (tracked.is_awaited, count(&unsent) > 2 * FEW_PIECES) {
+        let least = match (
+            tracked.is_awaited && !tracked.prefers_fetches,
+            has_kin || count(&unsent) > 2 * FEW_PIECES,
+        ) {
             (true, false) => FEW_PIECES + 1,
             (true, true) => RUN_PIECES as usize + 1,
             (false, _) => 1,
@@ -308,6 +322,7 @@ impl Mirror {
             || self.listing.is_some()
             || self.wants_digest
             || self.reread.is_some()
+            || self.need.is_some()
             || (self.window.size() == 0 && !self.unsent.is_empty())
     }
 }

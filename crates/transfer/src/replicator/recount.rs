@@ -5,7 +5,7 @@ use crate::{
     window::stamp,
     wire::{Report, Reread},
 };
-use sealrun_protocol::Address;
+use sealrun_protocol::{Address, BlobId};
 use std::time::Duration;
 
 impl Replicator {
@@ -17,6 +17,17 @@ impl Replicator {
             mirror.window.probe_soon(now);
         }
         self.ask_afresh(|mirror| !mirror.former, now);
+    }
+
+    /// Forgets what the members have reported of one blob, and asks them again.
+    pub fn recount_one(&mut self, blob: BlobId, now: Duration) {
+        let Some(tracked) = self.blobs.get_mut(&blob) else { return };
+        tracked.reports_from = stamp(now);
+        for mirror in self.mirrors.iter_mut().filter(|mirror| !mirror.former) {
+            mirror.copies.remove(&blob);
+            mirror.ask([blob], now);
+        }
+        self.to_place.insert(blob);
     }
 
     /// Whether every member that has reported a copy has also read it.

@@ -20,6 +20,8 @@ pub struct Sessions {
     rng: Arc<Mutex<Rng>>,
     /// See [`Order::left_for`].
     pub left_for: Option<Address>,
+    /// See [`Order::supplies`].
+    pub supplies: Option<Address>,
 }
 
 pub enum Reply {
@@ -35,7 +37,13 @@ struct Peer {
 
 impl Sessions {
     pub fn new(identity: Arc<Identity>, rng: Rng) -> Self {
-        Self { identity, peers: Arc::default(), rng: Arc::new(rng.into()), left_for: None }
+        Self {
+            identity,
+            peers: Arc::default(),
+            rng: Arc::new(rng.into()),
+            left_for: None,
+            supplies: None,
+        }
     }
 
     /// Adds `mirrors`, and forgets any other that is not `in_use`.
@@ -69,7 +77,7 @@ impl Sessions {
     }
 
     pub fn seal(&self, mirror: Address, order: Order, data: DataDigest) -> Option<(Route, Bytes)> {
-        let order = Order { left_for: self.left_for, ..order };
+        let order = Order { left_for: self.left_for, supplies: self.supplies, ..order };
         let mut peers = self.peers();
         let rng = &mut *self.rng.lock().expect("no panic under this lock");
         let peer = peers.get_mut(&mirror)?;

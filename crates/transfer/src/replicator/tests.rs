@@ -70,6 +70,7 @@ fn send(
                         pieces: Spans::of(&held[n]),
                         full: false,
                         readers: None,
+                        reread: None,
                     };
                     if rng.below(100) >= loss_percent {
                         let at = busy_until[n] + Duration::from_millis(40);
@@ -163,7 +164,8 @@ fn a_retained_result_is_copied_again_only_once_its_holder_is_long_gone() {
             let Step::Probe(orders) = step else { return true };
             for (mirror, order) in orders.into_iter().filter(|it| it.0.0[0] != 1) {
                 let pieces = Spans::of(&pieces(0..if mirror.0[0] == 0 { 4 } else { 0 }));
-                let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
+                let holdings =
+                    vec![Holding { blob: BLOB, pieces, full: false, readers: None, reread: None }];
                 let report =
                     Report { stamp: order.stamp, holdings, listed: None, ..Report::default() };
                 replicator.handle_report(mirror, &report, now);
@@ -204,7 +206,7 @@ fn a_mirror_that_is_down_is_waited_for_only_if_much_would_be_sent_again() {
 
 fn report(now: Duration, held: u32) -> Report {
     let pieces = Spans::of(&pieces(0..held));
-    let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None }];
+    let holdings = vec![Holding { blob: BLOB, pieces, full: false, readers: None, reread: None }];
     Report { stamp: stamp(now), holdings, listed: None, ..Report::default() }
 }
 
@@ -346,7 +348,10 @@ fn an_audit_names_blobs_only_to_a_mirror_whose_digest_is_a_surprise() {
         let mirror = Address([0; 32]);
         replicator.set_mirrors(&[mirror], &[], now);
         replicator.track(BLOB, 4, false, now);
-        replicator.handle_report(mirror, &report(now, 4), now);
+        let (readers, mut whole) = (Readers::new(&[mirror]).unwrap(), report(now, 4));
+        whole.holdings[0].readers = Some(readers.digest());
+        replicator.set_readers(BLOB, readers, now);
+        replicator.handle_report(mirror, &whole, now);
         replicator.audit(now);
         let Some(Step::Probe(orders)) = replicator.poll_step(now) else { panic!() };
         assert_eq!((orders[0].1.wants_digest, orders[0].1.items.len()), (Some(true), 0));

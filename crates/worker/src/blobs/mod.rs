@@ -8,6 +8,7 @@ mod manager;
 mod operations;
 mod output;
 mod pick;
+mod segments;
 mod shelf;
 mod store;
 mod unpack;
@@ -15,7 +16,11 @@ mod unpack;
 pub use manager::{Borrow, Call, Event, Lender, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
 pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, Trust, opened_blobs};
-pub use pick::{Extent, Pick};
+pub use pick::{ALL_FILES, Extent, Listed, Pick};
+pub use segments::{
+    Chunks, JobFiles, JobSegments, Look, Place, Plan, RealFiles, SegmentOp, Worked, remove_tables,
+    saved_tables,
+};
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
 pub use unpack::{save_stored, unpack_inputs};
@@ -28,12 +33,26 @@ use sealrun_transfer::pieces::Pieces;
 pub enum Purpose {
     Inputs(JobId),
     Result(JobId),
+    /// Segments, about which the mirrors are asked afresh. The number tells one call from the next.
+    Tree(JobId, u32),
     /// A result whose outcome is signed. Nothing waits for it, so it gets no answer.
     Retained,
 }
 
+/// How a segment of an unfinished job fares on the mirrors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copies {
+    /// A quorum has it.
+    Kept,
+    Short,
+    /// This disk lacks it, and the mirrors that answer cannot complete it among themselves.
+    Lost,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BlobEvent {
+    /// It follows [`Call::KeepSegment`], and each change.
+    Segment(JobId, BlobId, Copies),
     /// These mirrors have a job's result. `Kept` follows.
     Holders(JobId, Vec<Address>),
     /// The blob is synced on a quorum of the mirrors.
@@ -55,10 +74,14 @@ pub enum BlobEvent {
     Returning(u64),
     /// These pieces of a copy, which the job asked for, are on the disk. If it asked for none, these are all.
     Borrowed(JobId, BlobId, Pieces),
-    /// What a job takes of its source with this index. `None` if the listing cannot be read just now.
-    Listed(JobId, usize, Result<Option<Extent>, String>),
-    /// This many bytes of an upload are on the disk.
+    /// What a job takes of its source with this index.
+    Listed(JobId, usize, Result<Listed, String>),
+    /// The indexes of the job's blobs that its user is to store. The mirrors have been told to take them.
+    Lacking(JobId, Vec<u16>),
+    /// This many bytes of an upload are on the disk, or need not be.
     Received(BlobId, u64),
+    /// Whether every mirror of a pool has said that it cannot complete this input.
+    Gone(BlobId, bool),
     /// The sweep has found an upload that no request names, with this many bytes. It stays.
     Parked(BlobId, u64),
     /// These mirrors hold every blob between them. It follows the sweep, and each later change of mirrors.
@@ -84,4 +107,6 @@ pub enum BlobEvent {
     Refused(BlobId),
     /// Whether a new result is waiting for room on the mirrors. It is sent when that changes.
     Full(bool),
+    /// Whether another worker's result needs the room of this one's segments. Likewise.
+    GiveWay(bool),
 }

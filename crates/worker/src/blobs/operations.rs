@@ -9,11 +9,12 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{
     download::Batch,
+    piece_file::SLOT_BYTES,
     pieces::Piece,
     seal::Opener,
     stored::{self, Stored},
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Finds which pieces of one blob are not genuine.
 pub type Check = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
@@ -21,11 +22,15 @@ pub type Check = Arc<dyn Fn(&[Piece]) -> Result<Vec<u32>, Error> + Send + Sync>;
 pub enum Operation {
     /// Finds out what the disk has of a blob.
     Load(BlobId, Arc<Stored>),
+    /// Reads these blobs in turn, for the damage that it may find.
+    Verify(Vec<Arc<Stored>>),
     /// Finds out which blobs it has.
     List,
     /// Reads a result's listing, to find what a job takes of it.
-    Find(JobId, Payload, Box<Pick>, Option<Arc<Stored>>),
+    Find(JobId, Payload, Box<Pick>, Vec<Arc<Stored>>),
     Store(Box<Store>),
+    /// Lets a restart tell an upload from a stray.
+    MarkUpload(Arc<Stored>),
     /// Makes way for a new file if the old one cannot be opened. The mirrors have every piece.
     Replace(Arc<Stored>),
     Remove(BlobId, Arc<Stored>),
@@ -39,8 +44,6 @@ pub struct Store {
     pub(super) batch: Batch,
     pub(super) check: Check,
     pub(super) stored: Arc<Stored>,
-    /// These are the first of an upload, which a restart must tell from a stray.
-    pub(super) begins_upload: bool,
 }
 
 /// Opens each piece, and compares each whole chunk with its signed hash.
@@ -60,17 +63,25 @@ impl Operation {
                 }
                 shelf.tell(Event::Loaded(id));
             }
+            Self::Verify(blobs) => {
+                for stored in blobs {
+                    stored.verify();
+                    shelf.tell(Event::Verified(stored.id()));
+                }
+            }
             Self::List => {
                 let files = stored::list_in(&*shelf.folder).unwrap_or_default();
-                let found = files.into_iter().map(|(id, file)| {
-                    let is_upload = stored::is_upload(&*shelf.folder, id);
-                    (id, is_upload.then_some(file.allocated.min(file.len)))
-                });
-                shelf.tell(Event::Found(found.collect()));
+                let uploads = stored::uploads_in(&*shelf.folder).unwrap_or_default();
+                let mut found = BTreeMap::from_iter(uploads.into_iter().map(|id| (id, Some(0))));
+                for (id, file) in files {
+                    let bytes = found.entry(id).or_default();
+                    *bytes = bytes
+                        .map(|_| file.allocated.min(file.len).next_multiple_of(SLOT_BYTES as u64));
+                }
+                shelf.tell(Event::Found(found.into_iter().collect()));
             }
             Self::Find(job, payload, pick, stored) => {
-                let extent =
-                    pick.extent(&payload, stored.as_deref()).map_err(|why| why.to_string());
+                let extent = pick.list(&payload, &stored).map_err(|why| why.to_string());
                 shelf.tell(Event::Answer(BlobEvent::Listed(job, pick.index, extent)));
             }
             Self::Store(store) => {
@@ -78,6 +89,7 @@ impl Operation {
                 let Store { id, transfer, batch, .. } = *store;
                 shelf.tell(Event::Stored { id, transfer, batch, bad });
             }
+            Self::MarkUpload(stored) => stored.mark_upload(),
             Self::Replace(stored) => {
                 if let Err(error) = stored.replace_if_unopenable() {
                     tracing::warn!(blob = %stored.id(), %error, "cannot set a stored blob aside");
@@ -96,9 +108,6 @@ impl Operation {
 
 impl Store {
     fn write(&self, shelf: &Shelf) -> Result<Vec<u32>, Error> {
-        if self.begins_upload {
-            self.stored.mark_upload();
-        }
         let bad = (self.check)(&self.batch.pieces).inspect_err(|error| {
             if let Error::Mismatch(chunk) = error {
                 self.stored.discard(self.shape.pieces_of(*chunk));

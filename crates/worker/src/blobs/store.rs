@@ -1,8 +1,8 @@
 //! The manager's shell: one task that feeds it, a link, and threads for the disk.
 
 use super::{
-    BlobEvent, Call, Event, Manager, Output, Shelf, Unpack, check_hashes,
-    unpack::{bytes_as_files, leaves_inodes, listing, unpack_inputs},
+    BlobEvent, Call, Event, Manager, Operation, Output, Shelf, Unpack, check_hashes,
+    unpack::{bytes_as_files, leaves_inodes, unpack_inputs},
 };
 use sealrun_archive::Manifest;
 use sealrun_link::{Link, LinkConfig, LinkEvent};
@@ -142,6 +142,11 @@ impl Shell {
             Output::Send(command) => _ = network().running.link.send(command),
             Output::Dispatch(outgoing) => _ = network().outgoing.send(outgoing),
             Output::Answer(answer) => network().server.send(answer),
+            // It may take minutes, which is too long to hold one of the disk's threads.
+            Output::Disk(operation @ Operation::Verify(_)) => {
+                let shelf = self.shelf.clone();
+                self.running.spawn(on_thread(move || operation.perform(&shelf)));
+            }
             Output::Disk(operation) => {
                 let shelf = self.shelf.clone();
                 self.running.spawn(on_disk(move || operation.perform(&shelf)));
@@ -150,18 +155,18 @@ impl Shell {
         }
     }
 
-    fn unpack(&mut self, unpack: Unpack, stored: Option<Arc<Stored>>) {
+    fn unpack(&mut self, unpack: Unpack, stored: Vec<Arc<Stored>>) {
         let permits = self.unpacks[usize::from(unpack.payload.size() > SMALL_BYTES)].clone();
         let shelf = self.shelf.clone();
         self.running.spawn(async move {
             let _permit = permits.acquire().await;
             let work = move || {
-                let listing = listing(&unpack, stored.as_deref());
-                if let Some(why) = listing.and_then(|it| obstacle(&unpack, &it, &shelf)) {
-                    return shelf.tell(Event::Answer(why));
-                }
-                let result = unpack_inputs(&unpack, stored.as_deref());
-                shelf.tell(Event::Unpacked(unpack, result));
+                let mut why_not = None;
+                let result = unpack_inputs(&unpack, &stored, |listing| {
+                    why_not = obstacle(&unpack, listing, &shelf);
+                    why_not.is_none()
+                });
+                shelf.tell(why_not.map_or(Event::Unpacked(unpack, result), Event::Answer));
             };
             on_thread(work).await;
         });

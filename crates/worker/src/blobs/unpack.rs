@@ -1,21 +1,162 @@
-//! Turns a stored blob back into files.
+//! Turns a stored payload back into files.
 
-use super::Unpack;
-use sealrun_archive::{Entry, Error, Header, Inline, Kind, Manifest, Source, Staging};
-use sealrun_protocol::{
-    blob::{Shape, runs},
-    job::Payload,
-    limits::MAX_INLINE_BYTES,
+use super::{Pick, Unpack};
+use futures_util::FutureExt;
+use sealrun_archive::{Entry, Error, Filter, Kind, Manifest, Source, Staging};
+use sealrun_protocol::{blob::runs, job::Payload, limits::MAX_INLINE_BYTES};
+use sealrun_transfer::{
+    pack,
+    pieces::{Piece, Pieces},
+    reading::{Load, Loading, Package, Reading, Saving, Selected},
+    server::ReadPieces,
+    stored::Stored,
 };
-use sealrun_transfer::{seal::Opener, server::ReadPieces, stored::Stored};
 use std::{ops::Range, path::Path, sync::Arc};
+
+/// A payload's pieces on this disk.
+pub(super) struct Local<'a> {
+    package: Arc<Package>,
+    /// One file for each blob, or one for all, or none.
+    stored: &'a [Arc<Stored>],
+    /// Any reader of a result could have sealed its pieces, so a wrong hash proves nothing.
+    is_result: bool,
+    /// What the listing needed when it could not go on.
+    lacking: Option<Pieces>,
+}
 
 /// Unpacks a result from a store's folder, which it only reads. Returns false if pieces are missing.
 pub fn save_stored(store_dir: &Path, payload: &Payload, dest: &Path) -> Result<bool, Error> {
-    let stored = payload.blob().map(|blob| Stored::borrowed(store_dir.into(), blob.id));
-    unpack(payload, stored.as_ref(), dest)
+    let borrow = |id| Arc::new(Stored::borrowed(store_dir.into(), id));
+    let stored = Vec::from_iter(payload.blob_ids().into_iter().map(borrow));
+    let mut local = Local::new(Package::new(payload.clone(), None)?, &stored, false);
+    local.unpack(&Filter::All, dest, |_| true)
 }
 
+/// Returns false if a piece is missing or damaged, or unless the listing `is_welcome`. After an
+/// error, nothing of them is left.
+pub fn unpack_inputs(
+    Unpack { payload, pick, dest, .. }: &Unpack,
+    stored: &[Arc<Stored>],
+    mut is_welcome: impl FnMut(&Manifest) -> bool,
+) -> Result<bool, Error> {
+    let (listing, filter) = (
+        pick.as_ref().and_then(|it| it.listing.clone()),
+        pick.as_deref().map_or(Filter::All, Pick::filter),
+    );
+    let mut attempt = || {
+        let package = Package::new(payload.clone(), listing.clone())?;
+        Local::new(package, stored, pick.is_some()).unpack(&filter, dest, &mut is_welcome)
+    };
+    let result = match (attempt(), &filter) {
+        // A crash may have spoilt what an earlier try left.
+        (Err(Error::Exists(_)), Filter::Inputs(folder, files)) => {
+            files.keys().chain([folder]).for_each(|it| _ = std::fs::remove_dir_all(dest.join(it)));
+            attempt()
+        }
+        (result, _) => result,
+    };
+    result.inspect_err(|_| drop(std::fs::remove_dir_all(dest)))
+}
+
+impl<'a> Local<'a> {
+    pub fn new(package: Arc<Package>, stored: &'a [Arc<Stored>], is_result: bool) -> Self {
+        Self { package, stored, is_result, lacking: None }
+    }
+
+    /// Or else the pieces that it must be able to read first.
+    pub fn select(&mut self, filter: &Filter) -> Result<Result<Selected, Pieces>, Error> {
+        let selected = Selected::read(&self.package.clone(), filter, self).now_or_never();
+        match self.lacking.take() {
+            Some(pieces) => Ok(Err(pieces)),
+            None => selected.expect("it never waits").map(Ok),
+        }
+    }
+
+    fn unpack(
+        &mut self,
+        filter: &Filter,
+        dest: &Path,
+        is_welcome: impl FnOnce(&Manifest) -> bool,
+    ) -> Result<bool, Error> {
+        let selected = self.select(filter)?.ok().filter(|it| is_welcome(&it.selection.manifest));
+        let Some(selected) = selected else { return Ok(false) };
+        let mut staging = loop {
+            match selected.selection.stage(dest, self.package.payload.content()) {
+                Err(Error::Busy(_)) => std::thread::sleep(Staging::BUSY_PAUSE),
+                result => break result?,
+            }
+        };
+        // Two syncs for each source would take a large join minutes.
+        staging.is_scratch = matches!(filter, Filter::Inputs(..));
+        let saving = Saving::new(self.package.clone(), selected, staging)?;
+        let wanted = saving.reading.restart();
+        Ok(self.feed(&saving.reading, wanted, |pieces| saving.store(pieces))?
+            && saving.finish().map(|_| true)?)
+    }
+
+    /// Returns false if a piece is missing or damaged.
+    fn feed(
+        &self,
+        reading: &Reading,
+        wanted: Pieces,
+        store: impl Fn(&[Piece]) -> Result<Vec<u32>, Error> + Sync,
+    ) -> Result<bool, Error> {
+        let runs = Vec::from_iter(wanted.into_iter().flat_map(runs));
+        let threads = (runs.len() / LEAST_RUNS_FOR_A_THREAD).min(THREADS) as u32;
+        let fed = pack::each(runs.len(), threads, |at| {
+            let run = &runs[at];
+            let read = |(stored, first, own): (&Arc<Stored>, u32, _)| {
+                stored.read(own).into_iter().map(move |(index, sealed)| (first + index, sealed))
+            };
+            let pieces = Vec::from_iter(self.locate(run.clone()).flat_map(read));
+            if pieces.len() < run.len() {
+                return Err(Error::Nowhere);
+            }
+            match store(&pieces).inspect_err(|_| self.discard(reading.mismatched())) {
+                Ok(bad) if bad.is_empty() => return Ok(()),
+                Ok(bad) => self.discard(bad.into_iter().map(|index| index..index + 1).collect()),
+                Err(Error::Mismatch(_)) if self.is_result => {}
+                Err(error) => return Err(error),
+            }
+            Err(Error::Nowhere)
+        });
+        match fed {
+            Err(Error::Nowhere) => Ok(false),
+            fed => fed.map(|_| true),
+        }
+    }
+
+    fn discard(&self, pieces: Pieces) {
+        let found = pieces.into_iter().flat_map(|range| self.locate(range));
+        found.for_each(|(stored, _, own)| stored.discard(own));
+    }
+
+    /// Each file with some of these pieces, the number of its first piece, and its own numbers.
+    fn locate(&self, pieces: Range<u32>) -> impl Iterator<Item = (&Arc<Stored>, u32, Range<u32>)> {
+        let sequence = &self.package.sequence;
+        sequence.split(pieces).filter_map(move |(blob, own)| {
+            let first = sequence.pieces_of(blob).start;
+            Some(match self.stored {
+                [all] => (all, 0, first + own.start..first + own.end),
+                each => (each.get(blob)?, first, own),
+            })
+        })
+    }
+}
+
+impl Load for Local<'_> {
+    async fn fill(&mut self, loading: &Arc<Loading>, wanted: Pieces) -> Result<(), Error> {
+        if self.feed(&loading.reading, wanted.clone(), |pieces| loading.store(pieces))? {
+            return Ok(());
+        }
+        self.lacking = Some(wanted);
+        Err(Error::Nowhere)
+    }
+}
+
+/// Some open pieces while another waits for the disk.
+const THREADS: usize = 4;
+const LEAST_RUNS_FOR_A_THREAD: usize = 8;
 /// What a file system rounds each file and folder up to, as a rule.
 const BLOCK_BYTES: u64 = 4096;
 /// An empty file or a link has no block, but its name takes room, and on some file systems its inode.
@@ -48,96 +189,4 @@ fn bytes_as_file(entry: &Entry) -> u64 {
 /// disks have as many, so a small share of the `free` ones may be taken anyway.
 pub(super) fn leaves_inodes(files: u64, free: u64, owed: u64) -> bool {
     owed == 0 || files <= free.saturating_sub(owed / BLOCK_BYTES).max(free / 16)
-}
-
-/// The listing of what is to be unpacked, if it can be read.
-pub(super) fn listing(inputs: &Unpack, stored: Option<&Stored>) -> Option<Arc<Manifest>> {
-    let Unpack { payload, pick, .. } = inputs;
-    if let Some(pick) = pick {
-        return Some(pick.select(payload, stored).ok()??.manifest);
-    }
-    let manifest = match payload {
-        Payload::Inline(bytes) => Manifest::decode(bytes, payload.size()),
-        Payload::Blob(blob) => {
-            let opener = Opener::new(blob).ok()?;
-            let read = |len: usize| {
-                let (mut head, len) = (Vec::new(), blob.len.min(len as u64));
-                let append = |plain: &[u8], _| {
-                    head.extend_from_slice(plain);
-                    Ok(())
-                };
-                let range = 0..Shape { len }.pieces();
-                open_in_order(&opener, stored?, range, append).ok()?.then_some(head)
-            };
-            let header = Header::decode(&read(Header::BYTES)?).ok()?;
-            Manifest::decode(&read(header.manifest_len())?, blob.len)
-        }
-    };
-    manifest.ok().map(Arc::new)
-}
-
-/// After an error, nothing of them is left.
-pub fn unpack_inputs(inputs: &Unpack, stored: Option<&Stored>) -> Result<bool, Error> {
-    let Unpack { payload, pick, dest, .. } = inputs;
-    let result = match pick {
-        Some(pick) => pick.unpack(payload, stored, dest),
-        None => unpack(payload, stored, dest),
-    };
-    result.inspect_err(|_| drop(std::fs::remove_dir_all(dest)))
-}
-
-/// Returns false if a piece is missing or damaged.
-fn unpack(payload: &Payload, stored: Option<&Stored>, dest: &Path) -> Result<bool, Error> {
-    let (blob, stored) = match (payload, stored) {
-        (Payload::Inline(bytes), _) => return Inline::read(bytes)?.unpack(dest).map(|_| true),
-        (Payload::Blob(blob), Some(stored)) => (blob, stored),
-        (Payload::Blob(_), None) => return Ok(false),
-    };
-    let opener = Opener::new(blob)?;
-    let (mut head, mut staging) = (Vec::new(), None::<Staging>);
-    let take = |plain: &[u8], offset| {
-        if let Some(staging) = &staging {
-            return staging.write_at(plain, offset);
-        }
-        head.extend_from_slice(plain);
-        if head.len() >= Header::decode(&head)?.manifest_len() {
-            let manifest = Manifest::decode(&head, blob.len)?.into();
-            let opened = Staging::open_when_free(dest, payload.content(), manifest)?;
-            staging.insert(opened).write_at(&head, 0)?;
-        }
-        Ok(())
-    };
-    if !open_in_order(&opener, stored, 0..opener.shape.pieces(), take)? {
-        return Ok(false);
-    }
-    staging.ok_or(Error::Malformed("the listing is cut short"))?.finish().map(|_| true)
-}
-
-/// Passes the plaintext of these pieces to `take`. Returns false if one is missing or damaged.
-pub(super) fn open_in_order(
-    opener: &Opener,
-    stored: &Stored,
-    range: Range<u32>,
-    mut take: impl FnMut(&[u8], u64) -> Result<(), Error>,
-) -> Result<bool, Error> {
-    for run in runs(range) {
-        let pieces = stored.read(run.clone());
-        if pieces.len() < run.len() {
-            return Ok(false);
-        }
-        let mut next = opener.shape.span(run).start;
-        let bad = opener.open(&pieces, |_, plain, offset| {
-            // Nothing after a bad piece is used.
-            if offset == next {
-                next += plain.len() as u64;
-                take(plain, offset)?;
-            }
-            Ok(())
-        })?;
-        if !bad.is_empty() {
-            stored.discard(bad);
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

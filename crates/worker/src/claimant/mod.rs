@@ -5,9 +5,11 @@
 //! doubt that no job has is freed, which also cleans up after a crash.
 
 mod forms;
+mod lineage;
 mod wait;
 
 pub use forms::families;
+pub use lineage::Lineage;
 pub use wait::Wait;
 
 use crate::coordinator::View;
@@ -147,6 +149,8 @@ pub trait Ledger {
     fn keys(&self) -> Vec<Family>;
     /// That of a bare form covers the padded keys that come to it.
     fn usage(&mut self, key: Family) -> Result<Usage, Self::Error>;
+    /// Of the job that has the key for all users, and of each whose key has this bare form.
+    fn lineages(&mut self, key: Family) -> Result<Vec<Lineage>, Self::Error>;
     /// Whether a spent key that it lacks must be one that its owner has had forgotten.
     fn has_forgotten(&self) -> bool;
     /// Whether its disk may have gone back, and its owner has yet to look into that.
@@ -330,7 +334,12 @@ impl Claimant {
                 (self.turn, self.is_turn_unproven, self.ask_at) = (turn, true, now);
                 return;
             }
-            Answer::Page(..) | Answer::Status(_) | Answer::Holders(_) | Answer::Log(_) => {
+            Answer::Page(..)
+            | Answer::Status(_)
+            | Answer::Holders(_)
+            | Answer::Log(_)
+            | Answer::StandbyKey(_)
+            | Answer::Readiness(_) => {
                 return self.put_back(flight);
             }
         };
@@ -364,8 +373,9 @@ impl Claimant {
         let (restrictions, has_forgotten) = (view.restrictions, ledger.has_forgotten());
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
         batch.version = self.reads_checks.then_some(view.version);
+        let mut evidence = lineage::Evidence::default();
         for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
-            match ledger.usage(key)? {
+            match evidence.usage(key, ledger)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
                 Usage::Unknown if !has_forgotten => batch.frees.push((key, Claim::Held)),
                 Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
@@ -376,7 +386,7 @@ impl Claimant {
         }
         let (mut holds, mut spends, mut jobs) = (Forms::default(), Forms::default(), Vec::new());
         if self.upload_for.is_some() {
-            batch.upload = self.next_upload(view, ledger)?;
+            batch.upload = self.next_upload(view, ledger, &mut evidence)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
         } else if self.doubts.is_empty() && self.round.is_some() {
             while Forms::has_room(&batch.holds)
@@ -393,6 +403,7 @@ impl Claimant {
             {
                 // The key of a job that has ended may have been freed, and must stay so.
                 if ledger.is_unfinished(job) {
+                    evidence.spend(job, &key, ledger)?;
                     spends.push(key, &mut batch.spends);
                     jobs.push(job);
                 }
@@ -403,6 +414,7 @@ impl Claimant {
         if self.reads_tasks && (self.upload_for.is_none() || is_last_part) {
             batch.tasks.clone_from(&self.tasks);
         }
+        evidence.attach(&mut batch);
         let (number, doubts) =
             (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
         self.flight =
@@ -437,6 +449,7 @@ impl Claimant {
         &mut self,
         view: &View,
         ledger: &mut L,
+        evidence: &mut lineage::Evidence,
     ) -> Result<Option<Upload>, L::Error> {
         let has_gap = ledger.may_lack_own_keys();
         self.is_upload_doubted &= has_gap;
@@ -445,7 +458,7 @@ impl Claimant {
         let (_, left) = self.upload.get_or_insert_with(|| (round, ledger.keys()));
         let (mut keys, mut unstarted) = (Vec::new(), Vec::new());
         for &key in left.iter().rev().take(MAX_NAMES) {
-            match ledger.usage(key)? {
+            match evidence.usage(key, ledger)? {
                 Usage::Consumed => keys.push(key),
                 Usage::Unstarted => unstarted.push(key),
                 Usage::Unknown => {}

@@ -244,6 +244,7 @@ impl Book {
     fn lacks(&self, id: &FactId, worker: &Party, office: Office, view: &View) -> bool {
         let Office { round, is_census, .. } = office;
         match worker.address() {
+            _ if view.retired.contains(id) => false,
             Some(worker) if self.is_uploader(Uploader { ticket: *id, worker }, round) => false,
             Some(_) => is_census || worker.is_live() && worker.is_new.is_none(),
             None if self.used_tickets.contains(id) => is_census,

@@ -10,21 +10,42 @@ use std::collections::BTreeSet;
 
 /// The book does not have [`Self::records`] yet. They are all about the one worker.
 pub struct Judge<'a> {
-    pub worker: Address,
-    pub is_member: bool,
-    pub batch: &'a Batch,
-    pub book: &'a Book,
-    pub view: &'a View,
+    worker: Address,
+    is_member: bool,
+    batch: &'a Batch,
+    book: &'a Book,
+    view: &'a View,
+    /// Keys for which a replaced job speaks, so the worker's journal has gone back.
+    outdated: BTreeSet<Family>,
     pub records: Vec<Record>,
 }
 
-impl Judge<'_> {
+impl<'a> Judge<'a> {
+    pub fn new(worker: Address, batch: &'a Batch, book: &'a Book, view: &'a View) -> Self {
+        let was_replaced = |job| book.claim(worker, view.namer.replaced(job)).is_some();
+        let outdated = batch.jobs.iter().filter(|it| was_replaced(it.1)).map(|it| it.0).collect();
+        let is_member = view.joined[&worker];
+        Self { worker, is_member, batch, book, view, outdated, records: Vec::new() }
+    }
+
+    pub fn note_replaced(&mut self, office: Office) {
+        if self.is_member || !self.book.has_upload(self.worker, office.round, self.view) {
+            let names = self.batch.replaced.iter().map(|&job| self.view.namer.replaced(job));
+            self.add_claims(Claim::Spent, BTreeSet::from_iter(names).into_iter().collect());
+        }
+    }
+
     pub fn free(&mut self) {
         self.give_up(self.batch.frees.iter().copied());
     }
 
     fn give_up(&mut self, keys: impl Iterator<Item = (Family, Claim)>) {
-        let frees = keys.map(|(key, most)| (self.view.namer.name(key), most));
+        let frees = keys.map(|(key, most)| {
+            (
+                self.view.namer.name(key),
+                if self.outdated.contains(&key) { Claim::Held } else { most },
+            )
+        });
         let due = frees.filter(|&(name, most)| {
             self.book.claim(self.worker, name).is_some_and(|it| it <= most)
         });
@@ -65,15 +86,17 @@ impl Judge<'_> {
     fn ruling(&self, key: &str, wanted: Claim) -> Ruling {
         let (family, namer) = (Family::of(key), self.view.namer);
         let names = if wanted == Claim::Held { namer.rivals(key) } else { namer.names(key) };
+        let is_outdated = self.outdated.contains(&family);
         // A worker asks to hold only what its ledger lacks, so its journal has gone back.
         let is_repeat = wanted == Claim::Held
             && self.book.claim(self.worker, namer.name(family)) == Some(Claim::Spent)
             && !self.batch.has_forgotten
-            && !self.batch.frees.contains(&(family, Claim::Spent));
+            && (is_outdated || !self.batch.frees.contains(&(family, Claim::Spent)));
         let is_rival = |it: &Holder| it.worker != self.worker && it.claim >= wanted && !it.is_freed;
         match holders(names, self.book, self.view).find(is_rival) {
             Some(rival) => Ruling::Taken(rival.worker),
             None if is_repeat => Ruling::Taken(self.worker),
+            None if is_outdated && wanted == Claim::Spent => Ruling::Taken(self.worker),
             None if !self.is_member => Ruling::Removed,
             None if self.view.freed.contains(&(self.worker, namer.name(family))) => Ruling::Freed,
             None => Ruling::Granted,

@@ -22,8 +22,8 @@ use office::Takeover;
 use sealrun_protocol::{
     Address, Identity, KeyName, Rng,
     coordinator::{
-        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES, MAX_TASKS,
-        Question, Status, UNREAD_APPOINTMENT,
+        Answer, Batch, Call, Claim, Delay, Done, Handover, Holder, MAX_KEYS, MAX_NAMES,
+        MAX_REPLACED, MAX_TASKS, Question, Status, UNREAD_APPOINTMENT,
     },
     fleet::Origin,
     limits::MAX_NAME_BYTES,
@@ -170,7 +170,8 @@ fn decide(
     next_turn: u64,
 ) -> (Vec<Record>, Done) {
     let is_member = view.joined[&worker];
-    let mut judge = Judge { worker, is_member, batch, book, view, records: Vec::new() };
+    let mut judge = Judge::new(worker, batch, book, view);
+    judge.note_replaced(office);
     judge.free();
     let has_upload = judge.upload(office);
     // The worker checks its users' grants itself, but not by a roster that lacks a revocation.
@@ -237,13 +238,19 @@ fn is_within_limits(question: &Question) -> bool {
         keys.len() <= MAX_KEYS && keys.iter().all(|it| it.len() <= MAX_NAME_BYTES)
     };
     match question {
-        Question::Keys(Batch { frees, upload, holds, spends, tasks, .. }) => {
+        Question::Keys(Batch { frees, upload, holds, spends, tasks, replaced, .. }) => {
             let uploaded = upload.as_ref().map_or(0, |it| it.keys.len() + it.unstarted.len());
             let tasks_fit = tasks.as_ref().is_none_or(|it| it.len() <= MAX_TASKS);
-            frees.len().max(uploaded) <= MAX_NAMES && fit(holds) && fit(spends) && tasks_fit
+            let names_fit =
+                frees.len().max(uploaded) <= MAX_NAMES && replaced.len() <= MAX_REPLACED;
+            names_fit && fit(holds) && fit(spends) && tasks_fit
         }
         Question::Holders(keys) => fit(keys),
-        Question::Fetch(_) | Question::Status | Question::Log(_) => true,
+        Question::Fetch(_)
+        | Question::Status
+        | Question::Log(_)
+        | Question::Host(_)
+        | Question::Readiness => true,
     }
 }
 

@@ -38,6 +38,8 @@ pub struct View {
     pub admins: BTreeSet<Address>,
     pub freed: BTreeSet<(Address, KeyName)>,
     pub waived: BTreeSet<(Round, FactId)>,
+    /// Shared coordinators that have ended. They ran no job, and have nothing left to hand over.
+    pub retired: BTreeSet<FactId>,
 }
 
 impl View {
@@ -48,6 +50,7 @@ impl View {
             Fact::Coordinator(appointment) => roster.party(appointment.host).cloned(),
             _ => None,
         };
+        let retired = roster.shared_coordinators().filter(|(party, _)| !party.is_live());
         let mut view = Self {
             namer: Namer::of(fleet, roster)?,
             appointment: id,
@@ -72,6 +75,7 @@ impl View {
             admins: roster.admins().filter(|it| !it.removed).map(|it| it.address).collect(),
             freed: BTreeSet::new(),
             waived: BTreeSet::new(),
+            retired: retired.map(|(_, pool)| pool.party).collect(),
         };
         for worker in view.workers.values() {
             if let Some(address) = worker.address() {

@@ -113,6 +113,7 @@ impl<D: Disk> Worker<D> {
         active.start_under(otherwise.definition);
         (active.adopted, active.has_files) = (Some(otherwise.into()), true);
         self.set_stage(job, Stage::Launched);
+        self.outflows.note_running(job, self.now.tick);
         let task = self.scheduler[&job].task();
         if self.pause_scope(task).is_some() || self.requires_key(task) {
             self.scheduler.start_nothing_before(self.now.tick + FIRST_LOOK);

@@ -8,6 +8,7 @@ use super::{
 use crate::state::{Phase, Subject};
 use sealrun_protocol::{
     Envelope, JobId, SessionId,
+    cancel_set::Reach,
     limits::{BATCH_BYTES, MAX_NAME_BYTES},
     message::{Card, ClientMessage, Stream, WorkerMessage},
     route::{Datagram, LinkCommand, Route},
@@ -73,7 +74,8 @@ impl<D: Disk> Worker<D> {
         let (id, is_small) = (call.0.session, call.0.ciphertext.len() < BATCH_BYTES / 4);
         match self.sessions.open_call(from, call, &mut self.rng) {
             Ok((caller, mut messages)) => {
-                if !self.state.has_had_grant(caller.user) {
+                let is_pool = self.parents.has(caller.user);
+                if !self.state.has_had_grant(caller.user) && !is_pool {
                     self.limit_stranger(&mut messages);
                 }
                 self.drop_false_permits(caller, &mut messages);
@@ -108,7 +110,7 @@ impl<D: Disk> Worker<D> {
                     message => self.handle_message(caller, message),
                 })?;
                 self.keep_mailbox_key(caller, is_greeting)?;
-                if self.state.grant_of(caller.user).is_none() {
+                if self.state.grant_of(caller.user).is_none() && !is_pool {
                     self.sessions.demote(id);
                 }
             }
@@ -125,7 +127,14 @@ impl<D: Disk> Worker<D> {
     fn limit_stranger(&self, messages: &mut Vec<ClientMessage>) {
         let mut left = 0..MAX_STRANGER_MESSAGES;
         messages.retain(|message| match message {
-            ClientMessage::Borrow(.., it) if self.state.has_had_grant(it.user.address()) => true,
+            ClientMessage::Borrow(_, _, it, _) if self.state.has_had_grant(it.user.address()) => {
+                true
+            }
+            ClientMessage::Borrow(_, _, it, _)
+                if self.dispatcher().is_some_and(|pool| pool.has_member(it.user.address())) =>
+            {
+                true
+            }
             _ => left.next().is_some(),
         });
     }
@@ -143,9 +152,11 @@ impl<D: Disk> Worker<D> {
             mirrors: self.readers.mirrors().to_vec(),
             wants_keys: self.policy.keys_wanted().any(|holder| holder == caller.user),
             waiting: grant.and_then(|_| self.waiting()),
+            load: grant.map(|_| self.load().into()),
             fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
             knows_rows: Some(true),
             list_key: self.state.grant_of(caller.user).and_then(|it| self.list_key_for(it)),
+            takes_replacements: Some(true),
         }
     }
 
@@ -176,16 +187,28 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Card(number) => self.send_card(caller, number),
             ClientMessage::Tasks => {
                 let mut tasks = self.config.tasks.describe();
+                // So that asking for one gets the reason for its refusal.
+                tasks.extend(
+                    self.dispatcher().iter().flat_map(|it| it.catalogue().reagents()).cloned(),
+                );
                 let grant = self.state.grant_of(user);
                 tasks.retain(|task| grant.is_some_and(|grant| grant.allows(&task.name)));
                 self.send_after_grant(caller, WorkerMessage::Tasks(tasks));
             }
             ClientMessage::Submit(request) => self.submit(caller, request, false)?,
             ClientMessage::Cancel(request) => self.submit(caller, request, true)?,
+            ClientMessage::CancelQueued(request) => {
+                self.with_reach(Reach::Queued, |worker| worker.submit(caller, request, true))?
+            }
+            ClientMessage::CancelSet(part) => self.take_cancel_set(caller, part)?,
             ClientMessage::Find(key) if key.len() <= MAX_NAME_BYTES => {
                 self.find_key(caller, key)?
             }
-            ClientMessage::Find(_) => {}
+            ClientMessage::Move(it) if it.key.len() <= MAX_NAME_BYTES => {
+                self.answer_move(caller, it)?
+            }
+            ClientMessage::Find(_) | ClientMessage::Move(_) => {}
+            ClientMessage::Members(known) => self.name_members(caller, &known),
             ClientMessage::Keys(number, keys) => self.answer_keys(caller, number, &keys)?,
             ClientMessage::Rows(number, asked) => self.list_rows(caller, number, asked)?,
             ClientMessage::Watch(job, _) | ClientMessage::CancelId(job)
@@ -203,6 +226,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Release(job, grant, permits) => {
                 self.ask_to_release(caller, job, grant, permits.as_deref())?
             }
+            ClientMessage::Pool(order) => self.obey_pool(caller, *order)?,
             ClientMessage::Introduce(keys) => self.introduce(&keys),
             ClientMessage::Fleet(number, mark) => self.report_to_fleet(caller, number, &mark),
             ClientMessage::Coordinator(call) => self.answer_as_coordinator(caller, *call)?,
@@ -210,6 +234,7 @@ impl<D: Disk> Worker<D> {
             | ClientMessage::CancelId(job)
             | ClientMessage::Request(job)
             | ClientMessage::Log(job, ..)
+            | ClientMessage::EarlyFrom(job, _)
             | ClientMessage::Delivered(job)
             | ClientMessage::Delete(job)
                 if !self.state.may_read(user, &job) =>
@@ -231,7 +256,7 @@ impl<D: Disk> Worker<D> {
                 let name = grant.and_then(|id| Some(self.state.grants.get(&id)?.name.clone()));
                 self.sessions.send(session, WorkerMessage::SharedBy(job, name));
             }
-            ClientMessage::Borrow(ticket, job, permit) => {
+            ClientMessage::Borrow(ticket, job, permit, _) => {
                 self.lend(caller, (ticket, job), *permit)?
             }
             ClientMessage::History(query) => self.list_jobs(caller, query)?,
@@ -255,6 +280,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Log(job, stream, offset) => {
                 self.read_log(session, (job, stream, offset))
             }
+            ClientMessage::EarlyFrom(job, first) => self.announce_to(session, job, first),
             ClientMessage::Delivered(job) => self.collected(caller, job)?,
             ClientMessage::Delete(job) => self.delete(caller, job)?,
         }

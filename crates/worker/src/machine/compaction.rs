@@ -199,7 +199,9 @@ impl<D: Disk> Worker<D> {
         let head = match &record {
             Record::Accepted(accepted) => accepted.head,
             Record::Settled(head, _) => *head,
-            Record::Ended(job, _, None) => return self.move_old_outcome(*job, record, seq),
+            Record::Ended(job, _, blobs) if blobs.is_empty() => {
+                return self.move_old_outcome(*job, record, seq);
+            }
             Record::Row(row) => return self.review_row(row.job, seq),
             Record::SpentKey(spent)
                 if self.state.keys.home(&spent.key) == Some(KeyHome::Spent(seq)) =>
@@ -320,16 +322,24 @@ impl<D: Disk> Worker<D> {
                 has_form,
                 accepted_ms,
                 unpadded: accepted.unpadded(),
+                replaces: self.replacement_mark(job, &work),
+                replaced: accepted.replaced,
+                moves: self.state.moves.get(&job).copied(),
             };
             self.record(Record::SpentKey(spent))?;
         }
         self.keep_row_ending(job, known)?;
         self.state.jobs.remove(&job);
+        self.state.followed.remove(&job);
+        self.state.homes.remove(&Subject::Followed(job));
+        self.state.moves.remove(&job);
+        self.state.homes.remove(&Subject::Moves(job));
         self.state.sharing.remove(&job);
+        self.state.pools.children.remove(&job);
         self.state.filings.jobs.remove(&job);
         self.mailbox.note_dropped(&job);
         self.sessions.unwatch(&job);
-        if let Some(blob) = self.state.blobs.remove(&job) {
+        for blob in self.state.blobs.remove(&job).unwrap_or_default() {
             self.after_commit(Step::Effect(Effect::Forget(blob)));
         }
         Ok(())
@@ -363,7 +373,7 @@ impl<D: Disk> Worker<D> {
         last: Option<Record>,
     ) -> Result {
         // It goes before the last record, so that a carry which lacks it is made again.
-        let is_implied = claim == Claim::initial(known.key_scope);
+        let is_implied = claim == Claim::initial(known.key_scope, self.state.pools.is_child(&job));
         let claim = (!is_implied).then_some(Record::Claim(job, claim));
         [first].into_iter().chain(claim).chain(last).try_for_each(|record| self.record(record))
     }
@@ -373,11 +383,11 @@ impl<D: Disk> Worker<D> {
         let is_given_up = known.claim == Claim::GivenUp;
         let (record, stored) = match self.stored_record(job, known.last_seq)? {
             Record::Stored(stored) => (Record::Stored(stored), Some(stored)),
-            Record::Ended(_, signed, blob) => {
-                let is_later = blob.is_none() && known.last_seq > seq;
+            Record::Ended(_, signed, blobs) => {
+                let is_later = blobs.is_empty() && known.last_seq > seq;
                 let stored = Stored::of(&signed)?.filter(|_| is_given_up || is_later);
                 let unmoved = Some(known.last_seq);
-                (Record::Ended(job, signed, blob), stored.map(|it| Stored { unmoved, ..it }))
+                (Record::Ended(job, signed, blobs), stored.map(|it| Stored { unmoved, ..it }))
             }
             other => (other, None),
         };

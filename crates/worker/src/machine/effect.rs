@@ -1,7 +1,7 @@
 //! What the state machine asks of its shell.
 
 use super::{Answer, DiskOp, Disposable, SaveSettings, StartPermit};
-use crate::blobs::{Call, Pick, Purpose};
+use crate::blobs::{Call, Pick, Purpose, SegmentOp};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
     job::{Blob, Payload},
@@ -39,6 +39,10 @@ pub enum Effect {
         folder: Option<PathBuf>,
         op: DiskOp,
     },
+    /// Answer: [`Worker::handle_worked`].
+    Segments(JobId, SegmentOp),
+    /// No more of those will come for this job, and its tables can go.
+    CloseSegments(JobId),
     /// Counts what these running jobs have written. Answer: [`Worker::handle_measured`].
     Measure(Vec<JobId>),
     /// Deletes a job's folder.
@@ -46,7 +50,7 @@ pub enum Effect {
     /// Sets aside any output that a job's folder has, and deletes the rest.
     Rescue(JobId),
     /// This effect and the next are answered through [`Worker::handle_blob_event`].
-    Keep(Purpose, Blob),
+    Keep(Purpose, Vec<Blob>),
     Unpack(JobId, Payload, Option<Box<Pick>>),
     Forget(BlobId),
     /// Any other call on the blob store.
@@ -54,7 +58,8 @@ pub enum Effect {
     /// Writes each opened blob but these back into its job's folder, before any other effect. The
     /// journal loses track of one if another copy of the worker takes over while it is sealed.
     RestoreStrays(HashSet<BlobId>),
-    /// Recovery is over. All other blobs can go. Answer: [`Worker::handle_leftovers`].
+    /// Recovery is over. All other blobs can go, but for those of [`Worker::handle_tables`].
+    /// Answer: [`Worker::handle_leftovers`].
     Sweep {
         blobs: HashSet<BlobId>,
     },

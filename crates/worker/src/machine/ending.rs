@@ -34,6 +34,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_finished(&mut self, finished: Finished, now: Now) -> Result {
         self.set_time(now);
         let Some(active) = self.scheduler.get_mut(&finished.job) else { return Ok(()) };
+        self.outflows.note_exit(finished.job);
         let was_delayed = active.waiting.take().is_some();
         if self.settle_adopted(&finished)? || self.retry_start(&finished, was_delayed)? {
             return Ok(());
@@ -45,7 +46,7 @@ impl<D: Disk> Worker<D> {
         let is_lost = end == End::Lost;
         let mut outcome = outcome_of(end, active.cancelled.as_deref());
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
-        outcome.ran = ran.filter(|_| outcome.started == Some(true));
+        outcome.ran = ran.filter(|_| outcome.started == Some(true)).map(Box::new);
         outcome.sources = outcome.definition.and_then(|_| active.sources.clone());
         if oversize {
             outcome.limit = self.config.tasks.get(active.task()).map(|task| task.max_output());
@@ -70,6 +71,14 @@ impl<D: Disk> Worker<D> {
         match &event {
             BlobEvent::Kept(Purpose::Result(job)) if has_exited(job) => self.blob_kept(*job),
             BlobEvent::Lost(Purpose::Result(job)) if has_exited(job) => self.blob_lost(*job),
+            &BlobEvent::Segment(job, blob, copies) => {
+                self.outflows.tell(job, |it| it.handle_copies(blob, copies));
+                Ok(())
+            }
+            &BlobEvent::Kept(Purpose::Tree(job, round)) => {
+                self.outflows.tell(job, |it| it.handle_confirmed(round));
+                Ok(())
+            }
             BlobEvent::Missing(job) if has_exited(job) => {
                 self.blob_missing(*job);
                 Ok(())
@@ -94,7 +103,11 @@ impl<D: Disk> Worker<D> {
                 Ok(())
             }
             &BlobEvent::Parked(blob, bytes) => {
-                self.uploads.note_found(blob, bytes, now.tick);
+                self.uploads.cache.note_found(blob, bytes, self.state.clock.time_ms());
+                Ok(())
+            }
+            BlobEvent::Lacking(job, indexes) => {
+                self.say_lacking(*job, indexes.clone());
                 Ok(())
             }
             BlobEvent::UnpackLater(job, why) => match stage(job) {
@@ -135,6 +148,10 @@ impl<D: Disk> Worker<D> {
                 self.stop_proof.iter_mut().for_each(|proof| proof.handle_recounted(round));
                 Ok(())
             }
+            &BlobEvent::Gone(blob, is_gone) => {
+                self.uploads.cache.set_gone(blob, is_gone);
+                Ok(())
+            }
             &BlobEvent::Refused(blob) => {
                 self.uploads.note_refused(blob);
                 Ok(())
@@ -151,15 +168,20 @@ impl<D: Disk> Worker<D> {
                 self.note_progress();
                 Ok(())
             }
+            &BlobEvent::GiveWay(gives_way) => {
+                self.outflows.gives_way = gives_way;
+                Ok(())
+            }
             BlobEvent::Full(full) => {
                 self.space.set_mirrors_full(*full);
                 Ok(())
             }
             BlobEvent::Unpacked { job, result } => match (stage(job), result) {
                 (Some(Stage::Staging), Ok(())) => self.unpack_next(*job),
-                (Some(Stage::Staging), Err(why)) => match self.fail_if_withdrawn(*job)? {
+                (Some(Stage::Staging), Err(why)) => match self.fail_if_withdrawn(*job, ..)? {
                     true => Ok(()),
                     false => {
+                        self.uploads.cache.distrust(*job);
                         self.end(*job, unstarted(State::Failed, &format!("bad inputs: {why}")))
                     }
                 },
@@ -171,6 +193,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.pause_if_interrupted(job, &outcome)?;
         self.forget_sources(job);
+        self.pool.iter_mut().for_each(|it| it.dispatcher.forget(&job));
         let active = self.scheduler.remove(job);
         let (mut outcome, gap) = match outcome.started {
             Some(false) if self.predates_gap(active.epoch) => {
@@ -194,9 +217,9 @@ impl<D: Disk> Worker<D> {
         match is_unknown {
             true => {
                 tracing::warn!(%job, "{MAY_HAVE_ENDED}");
-                self.record_end(job, Verdict::Unknown(MAY_HAVE_ENDED.into()), None, active.upload)?
+                self.record_end(job, Verdict::Unknown(MAY_HAVE_ENDED.into()), Vec::new())?
             }
-            false => self.record_outcome(job, outcome, active.upload)?,
+            false => self.record_outcome(job, outcome)?,
         }
         if active.has_files {
             self.after_commit(Step::Effect(Effect::Rescue(job)));
@@ -204,13 +227,8 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// Records the job's one outcome. Its uploaded inputs then go.
-    pub(super) fn record_outcome(
-        &mut self,
-        job: JobId,
-        outcome: Outcome,
-        upload: Option<BlobId>,
-    ) -> Result {
+    /// Records the job's one outcome.
+    pub(super) fn record_outcome(&mut self, job: JobId, outcome: Outcome) -> Result {
         let mut outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
         if outcome.started == Some(false) {
             if outcome.key_scope == Some(KeyScope::User)
@@ -228,24 +246,19 @@ impl<D: Disk> Worker<D> {
             self.free_claim(job)?;
         }
         tracing::info!(%job, state = ?outcome.state, exit_code = outcome.exit_code, "ended");
-        let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
-        self.record_end(job, Verdict::Ended(outcome), blob, upload)
+        // A large result of a pool's job stays with its member.
+        let own = outcome.output.as_ref().filter(|_| outcome.ran_on.is_none());
+        let blobs = own.map(Payload::blob_ids).unwrap_or_default();
+        self.record_end(job, Verdict::Ended(outcome), blobs)
     }
 
-    fn record_end(
-        &mut self,
-        job: JobId,
-        verdict: Verdict,
-        blob: Option<BlobId>,
-        upload: Option<BlobId>,
-    ) -> Result {
+    fn record_end(&mut self, job: JobId, verdict: Verdict, blobs: Vec<BlobId>) -> Result {
         let statement = self.draft(job, verdict);
-        self.record(Record::Ended(job, statement, blob))?;
+        self.record(Record::Ended(job, statement, blobs))?;
         self.note_progress();
         let acknowledge = self.supervision.id().map(|_| Effect::Acknowledge(job));
-        for effect in acknowledge.into_iter().chain(upload.map(Effect::Forget)) {
-            self.after_commit(Step::Effect(effect));
-        }
+        acknowledge.into_iter().for_each(|it| self.after_commit(Step::Effect(it)));
+        self.release_inputs(job);
         Ok(())
     }
 }

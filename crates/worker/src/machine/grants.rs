@@ -249,6 +249,7 @@ impl<D: Disk> Worker<D> {
         if !mem::take(&mut self.grants_narrowed) {
             return Ok(());
         }
+        self.uploads.cache.remove_revoked(|grant| self.state.is_live(grant));
         let jobs = self.scheduler.jobs().filter(|&(job, _)| !self.may_start(job));
         for job in Vec::from_iter(jobs.map(|(job, _)| job)) {
             match (self.scheduler[&job].stage(), self.is_suspended(job)) {

@@ -94,7 +94,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn listed(&self, user: Address, accepted: &Accepted, filter: Filter) -> Option<Job> {
-        let job = &accepted.head.job;
+        // A pool lists its own jobs.
+        let job = accepted.child.is_none().then_some(&accepted.head.job)?;
         let known = match (self.state.job_of(user, job), filter.shared) {
             (own, false) => own?,
             (None, true) if self.state.is_shared_with(user, job) => *self.state.jobs.get(job)?,

@@ -5,25 +5,24 @@
 //! read again. Only a cancel that waits for a fleet's coordinator is also kept in the journal.
 
 use super::{
-    Effect, Result, Worker,
+    Result, Worker,
     admission::made_ms,
     commits::Step,
     lookup::Spent,
     sessions::{Caller, NO_SESSION},
 };
-use crate::{
-    blobs::Call,
-    state::{
-        claims::{self, LeftCancel},
-        filings::Note,
-        record::Record,
-    },
+use crate::state::{
+    claims::{self, LeftCancel},
+    filings::Note,
+    record::Record,
 };
 use sealrun_protocol::{
-    Address, BlobId, Hash, JobId, KeyProof, codec,
+    Address, Hash, JobId, KeyProof,
+    cancel_set::Reach,
+    codec,
     coordinator::Family,
-    job::{Action, Payload, Request, Statement, Verdict, VerifiedRequest},
-    left::{Item, Wish, tray},
+    job::{Action, Request, Statement, Verdict, VerifiedRequest},
+    left::{Item, Wish},
     limits::MAX_LIFETIME_MS,
     mailbox::MailboxKey,
     signed::{Signed, Verifier},
@@ -75,9 +74,10 @@ struct Undecided {
     item: Hash,
     job: JobId,
     wish: Wish,
-    inputs: Option<BlobId>,
     /// The user and the key of a request.
     key: Option<(Address, Family)>,
+    /// Of a cancel.
+    reach: Reach,
 }
 
 /// What some cancels may be meant for.
@@ -127,6 +127,7 @@ impl Left {
             Wish::Cancel(_) | Wish::CancelId(_) | Wish::Extends(..) => {
                 self.cancels.push_back(undecided)
             }
+            Wish::CancelSet(_) | Wish::CancelQueued(_) => self.cancels.push_front(undecided),
             Wish::Announce(..) | Wish::Submit(_) => self.due.push_back(undecided),
         }
     }
@@ -330,11 +331,16 @@ impl<D: Disk> Worker<D> {
     ) -> bool {
         let (mut verifier, mut undecided, mut cancels) = (Verifier::new(user), 0, BTreeSet::new());
         for wish in wishes {
-            let (job, inputs, key) = match &wish {
+            let (wish, reach) = match wish {
+                Wish::CancelQueued(signed) => (Wish::Cancel(signed), Reach::Queued),
+                wish => (wish, Reach::Running),
+            };
+            let (job, key) = match &wish {
+                Wish::CancelSet(part) => (JobId(part.id.set.0), None),
                 Wish::Announce(job, _) | Wish::CancelId(job) | Wish::Extends(job, _) => {
-                    (*job, None, None)
+                    (*job, None)
                 }
-                Wish::Submit(signed) | Wish::Cancel(signed) => {
+                Wish::Submit(signed) | Wish::Cancel(signed) | Wish::CancelQueued(signed) => {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
                     // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
                     let is_granted = |it: &VerifiedRequest| {
@@ -345,13 +351,12 @@ impl<D: Disk> Worker<D> {
                         grant.is_some_and(|grant| grant.address == it.user)
                     };
                     let Some(request) = request.ok().filter(is_granted) else { continue };
-                    let inputs = request.inputs.as_ref().and_then(Payload::blob);
                     let key = request.key.as_ref().map(|key| (request.user, Family::of(key)));
-                    (request.job(), inputs.map(|blob| blob.id), key)
+                    (request.job(), key)
                 }
             };
             cancels.extend(matches!(wish, Wish::Cancel(_)).then_some(job));
-            self.left.push(Undecided { item: id, job, wish, inputs, key });
+            self.left.push(Undecided { item: id, job, wish, key, reach });
             undecided += 1;
         }
         if undecided == 0 {
@@ -419,7 +424,8 @@ impl<D: Disk> Worker<D> {
         let request = match wish {
             _ if self.state.grant_of(user).is_some() => return Ok(()),
             Wish::Announce(..) | Wish::Submit(_) | Wish::Extends(..) => return Ok(()),
-            Wish::Cancel(signed) => understood(signed)?,
+            Wish::CancelSet(_) => return Ok(()),
+            Wish::Cancel(signed) | Wish::CancelQueued(signed) => understood(signed)?,
             Wish::CancelId(_) => None,
         };
         let own = self.state.grants.values().filter(|it| it.address == user);
@@ -463,10 +469,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Does what the user's own message would.
-    fn is_decided(
-        &mut self,
-        Undecided { item, job, wish, inputs, .. }: &Undecided,
-    ) -> Result<bool> {
+    fn is_decided(&mut self, Undecided { item, job, wish, reach, .. }: &Undecided) -> Result<bool> {
         let Open { user: key, mailbox, .. } = self.left.items[item];
         let caller = Caller { session: NO_SESSION, user: key.address() };
         let is_own = |worker: &Self| worker.state.job_of(caller.user, job).is_some();
@@ -488,14 +491,13 @@ impl<D: Disk> Worker<D> {
             Wish::Submit(_) if self.state.jobs.contains_key(job) => {}
             Wish::Submit(signed) => {
                 self.submit(caller, signed.clone(), false)?;
-                if let Some(blob) = inputs.filter(|_| self.uploads.get(*job).is_some()) {
-                    let tray = tray(self.identity.address(), caller.user);
-                    self.effects.push_back(Effect::Blobs(Call::Left(blob, tray)));
-                }
             }
-            Wish::Cancel(signed) => {
-                self.cancel_despite_refusal(*job, signed)?;
-                self.submit(caller, signed.clone(), true)?
+            Wish::Cancel(signed) | Wish::CancelQueued(signed) => {
+                self.with_reach(*reach, |worker| worker.cancel_despite_refusal(*job, signed))?;
+                self.with_reach(*reach, |worker| worker.submit(caller, signed.clone(), true))?
+            }
+            Wish::CancelSet(part) => {
+                return self.take_cancel_set(caller, part.clone()).map(|()| true);
             }
             Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
             Wish::CancelId(_) => return Ok(true),

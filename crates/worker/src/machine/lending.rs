@@ -11,14 +11,14 @@ use crate::state::{
 use sealrun_protocol::{
     Address, JobId, Label, SessionId, codec,
     fleet::{Kind, Roster},
-    job::{Reason, Statement, Verdict},
+    job::{Outcome, Reason, Statement, Verdict},
     limits::RETENTION_MS,
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
-    source::{Loan, MAX_BORROWERS, Permit, Terms},
+    source::{Access, Loan, MAX_BORROWERS, Permit, Terms},
 };
 use sealrun_storage::Disk;
-use sealrun_transfer::wire::Pass;
+use sealrun_transfer::{sequence::Sequence, wire::Pass};
 use std::{collections::BTreeMap, mem};
 
 /// Borrowers repeat themselves, so any beyond these only hear later.
@@ -30,15 +30,24 @@ pub const UNREADABLE: &str = "its worker no longer has it, or this user may no l
 
 #[derive(Default)]
 pub struct Lending {
-    /// By job and ticket.
-    waiting: BTreeMap<(JobId, JobId), (Caller, Permit)>,
+    /// By the job that is awaited and the ticket, with the ID that was asked for.
+    waiting: BTreeMap<(JobId, JobId), (Caller, JobId, Permit)>,
     ended: Vec<JobId>,
 }
 
 impl Lending {
+    fn wait(&mut self, at: (JobId, JobId), question: (Caller, JobId, Permit)) {
+        // One for a left request that never comes would stay for good.
+        if self.waiting.len() >= MAX_WAITING {
+            self.waiting.pop_first();
+        }
+        self.waiting.insert(at, question);
+    }
+
     /// The job's outcome is committed.
     pub fn note_ended(&mut self, job: JobId) {
-        self.ended.extend(self.waiting.range(tickets(job)).next().map(|_| job));
+        let is_awaited = |id: &JobId| self.waiting.range(tickets(*id)).next().is_some();
+        self.ended.extend([job, job.short()].into_iter().filter(is_awaited));
     }
 }
 
@@ -46,14 +55,19 @@ impl<D: Disk> Worker<D> {
     /// With all that follows the first, so that a call costs one such check at most.
     pub(super) fn drop_false_permits(&self, caller: Caller, messages: &mut Vec<ClientMessage>) {
         let terms = |job| Terms { lender: self.identity.address(), job, borrower: caller.user };
-        let is_false = |message: &ClientMessage| matches!(message, ClientMessage::Borrow(_, job, permit) if !permit.allows(terms(*job)));
+        let is_false = |message: &ClientMessage| match message {
+            ClientMessage::Borrow(_, job, permit, path) => {
+                !permit.allows(terms(*job).along(path.as_deref().unwrap_or_default()))
+            }
+            _ => false,
+        };
         messages.truncate(messages.iter().position(is_false).unwrap_or(messages.len()));
     }
 
     pub(super) fn lend_ended(&mut self) -> Result {
         for job in mem::take(&mut self.lending.ended) {
             let waiting = self.lending.waiting.extract_if(tickets(job), |_, _| true);
-            for ((_, ticket), (caller, permit)) in Vec::from_iter(waiting) {
+            for ((_, ticket), (caller, job, permit)) in Vec::from_iter(waiting) {
                 self.lend(caller, (ticket, job), permit)?;
             }
         }
@@ -68,7 +82,19 @@ impl<D: Disk> Worker<D> {
         permit: Permit,
     ) -> Result {
         let signer = permit.user.address();
+        if signer == caller.user && self.pool.is_some() {
+            return self.relay(caller, ticket, job);
+        }
+        let (asked, named) = (job, self.state.whole_id(job));
+        // A left request may have turned out to repeat another job.
+        let job = if self.is_open(named) { named } else { self.original(named)? };
         let reader = self.reader_behind(signer, job)?;
+        if reader.is_some()
+            && !self.state.jobs.contains_key(&job)
+            && !self.state.has_passed(permit.known_ms)
+        {
+            self.lending.wait((job, ticket), (caller, asked, permit));
+        }
         if reader.is_none() && self.has_lapsed(signer) {
             let why = "its worker to read the fleet's roster".into();
             self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
@@ -94,19 +120,66 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
         }
-        let known = self.state.jobs[&job];
-        if !known.phase.is_final() || known.last_seq > self.journal.committed() {
-            if self.lending.waiting.len() < MAX_WAITING {
-                self.lending.waiting.insert((job, ticket), (caller, permit));
-            }
+        if self.is_open(job) {
+            self.lending.wait((job, ticket), (caller, asked, permit));
             return Ok(());
         }
-        let statement = self.last_statement(job, known)?;
-        let pass = |&blob| (user, Pass::for_user(&self.identity, blob, Some(user)).signature);
-        let (pass, mirrors) = (self.state.blobs.get(&job).map(pass), self.readers.mirrors().into());
-        let loan = WorkerMessage::Loan(ticket, Loan { statement, pass, mirrors }.into());
-        self.sessions.send_about(caller.session, ticket, loan);
+        // The borrower may need it again when this worker is off.
+        if !self.state.filings.jobs.contains_key(&job) && self.state.jobs[&job].key_scope.is_none()
+        {
+            self.mailbox.note_owed(job);
+        }
+        if let Some(mut loan) = self.loan_of(job, user)? {
+            if job != named {
+                let Statement { verdict, .. } = codec::decode(&loan.statement.body)?;
+                loan.digest = Some(loan.statement.digest());
+                loan.statement = self.sign_for_borrower(permit.id(), verdict);
+            }
+            self.sessions.send_about(
+                caller.session,
+                ticket,
+                WorkerMessage::Loan(ticket, loan.into()),
+            );
+        }
         Ok(())
+    }
+
+    /// Whether the job is known, and its last statement is yet to be committed.
+    pub(super) fn is_open(&self, job: JobId) -> bool {
+        let known = self.state.jobs.get(&job);
+        known.is_some_and(|it| !it.phase.is_final() || it.last_seq > self.journal.committed())
+    }
+
+    /// `name` must be no job's ID.
+    pub(super) fn sign_for_borrower(&self, name: JobId, verdict: Verdict) -> Signed {
+        let time_ms = self.state.clock.time_ms();
+        let body = codec::encode(&Statement { job: name, time_ms, verdict });
+        Signed::batch(&self.identity, Label::Statement, vec![body]).remove(0)
+    }
+
+    /// Of a job whose last statement is committed. `None` while a pool asks its member.
+    pub(super) fn loan_of(&mut self, job: JobId, user: Address) -> Result<Option<Loan>> {
+        let statement = self.last_statement(job, self.state.jobs[&job])?;
+        let mut loan = Loan { statement, access: None, digest: None };
+        if (self.pool.is_some() || self.state.blobs.contains_key(&job))
+            && let Statement { verdict: Verdict::Ended(outcome), .. } =
+                codec::decode(&loan.statement.body)?
+            && outcome.output.as_ref().is_some_and(|it| !it.is_inline())
+        {
+            let Some(access) = self.access_to(&outcome, user) else { return Ok(None) };
+            loan.access = Some(access);
+        }
+        Ok(Some(loan))
+    }
+
+    pub(super) fn access_to(&mut self, outcome: &Outcome, user: Address) -> Option<Access> {
+        if let Some(ran_on) = &outcome.ran_on {
+            return self.access_on_member(ran_on, user);
+        }
+        let root = Sequence::of(&outcome.output.as_ref()?.blobs()).root();
+        let Pass { key: holder, signature: pass, .. } =
+            Pass::for_user(&self.identity, root, Some(user));
+        Some(Access { holder, user, pass, mirrors: self.readers.mirrors().into() })
     }
 
     /// What a name's grant for `address` takes over, if the name has a live one.
@@ -197,10 +270,8 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         let verdict = Verdict::Refused(Reason::NotAllowed, UNREADABLE.into());
-        let time_ms = self.state.clock.time_ms();
-        let body = codec::encode(&Statement { job: permit.id(), time_ms, verdict });
-        let statement = Signed::batch(&self.identity, Label::Statement, vec![body]).remove(0);
-        let loan = Loan { statement, pass: None, mirrors: Vec::new() };
+        let statement = self.sign_for_borrower(permit.id(), verdict);
+        let loan = Loan { statement, access: None, digest: None };
         self.after_commit(Step::Reply(session, WorkerMessage::Loan(ticket, loan.into())));
         Ok(())
     }

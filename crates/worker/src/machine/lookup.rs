@@ -1,6 +1,8 @@
 //! Reads what the journal holds about a job or a key.
 
 mod keys;
+mod moves;
+mod replacement;
 mod results;
 mod taken;
 mod work;

@@ -16,9 +16,10 @@ use crate::state::{
     record::{Accepted, Claim, Record, Stored},
 };
 use sealrun_protocol::{
-    Address, JobId, codec,
-    job::Request,
+    Address, JobId, Secret, codec,
+    job::{Request, Statement, Verdict},
     mailbox::{ByteTag, Deposit, Letter, MailboxKey, Name, Slip},
+    source::{self, Enclosure, LoanKey},
     timers::{DEPOSIT_GRACE, RUSH_DELAY},
 };
 use sealrun_storage::Disk;
@@ -331,7 +332,8 @@ impl<D: Disk> Worker<D> {
     /// How the job should be filed now, if at all.
     fn filing_for(&self, job: JobId, key: Option<&str>) -> Option<Filing> {
         let known = self.state.jobs.get(&job).filter(|known| known.claim != Claim::GivenUp)?;
-        let reader = self.state.user_of(&job)?;
+        // A pool makes the deposits for its own jobs.
+        let reader = self.state.user_of(&job).filter(|_| !self.state.pools.is_child(&job))?;
         let caseless = key.and_then(|key| self.leads_to(reader, key, job));
         let (key, needs) = (key.map(Into::into), known.first_seq.min(known.last_seq));
         Some(Filing { reader, needs, key, caseless })
@@ -366,7 +368,7 @@ impl<D: Disk> Worker<D> {
             *last_read = (known.last_seq, self.journal.read(known.last_seq)?.unwrap_or_default());
         }
         let attachment = entry::attachment_of(&last_read.1, job, &self.identity)?;
-        let [tags, request_tags] = tags(&mailbox, job, &filing);
+        let [tags, request_tags, _] = tags(&mailbox, job, &filing);
         let mut letter = Letter { tags, job, key, statements: vec![receipt], ..Letter::default() };
         match attachment {
             Some((key, _)) => letter.attached = Some(key),
@@ -378,7 +380,9 @@ impl<D: Disk> Worker<D> {
             let (tags, key, request) = (request_tags, letter.key.clone(), Some(request));
             self.post(Letter { tags, job, key, request, ..Letter::default() }, &filing, None)?;
         }
-        self.post(letter, &filing, attachment.map(|(_, start)| (known.last_seq, start)))?;
+        let place = attachment.map(|(_, start)| (known.last_seq, start));
+        self.post_loan(job, &filing, letter.attached.zip(place))?;
+        self.post(letter, &filing, place)?;
         self.record(Record::Mailbox(Note::Filed(job, Some(filing))))?;
         if is_carried {
             let bytes = self.result_bytes(job, known.last_seq)?;
@@ -420,9 +424,40 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         };
         let statements = vec![self.last_statement(job, self.state.jobs[&job])?];
-        let [tags, _] = tags(&mailbox, job, &filing);
+        let [tags, ..] = tags(&mailbox, job, &filing);
+        // A step that has named an alias needs the first job, and must ask this worker for that.
+        if !matches!(codec::decode::<Statement>(&statements[0].body)?.verdict, Verdict::Alias(_)) {
+            self.post_loan(job, &filing, None)?;
+        }
         self.post(Letter { tags, job, statements, ..Letter::default() }, &filing, None)?;
         self.record(Record::Mailbox(Note::Filed(job, Some(filing))))
+    }
+
+    /// For the user's other workers, whose jobs may take files from this one.
+    fn post_loan(
+        &mut self,
+        job: JobId,
+        filing: &Filing,
+        attached: Option<(Secret, (u64, u32))>,
+    ) -> Result {
+        let (statement, access) = match attached {
+            // Only a pool attaches an outcome that has a large result.
+            Some((key, _)) if self.pool.is_none() => (Enclosure::Attached(key), None),
+            _ => {
+                let Some(loan) = self.loan_of(job, filing.reader)? else { return Ok(()) };
+                (
+                    attached
+                        .map_or(Enclosure::Inside(loan.statement), |it| Enclosure::Attached(it.0)),
+                    loan.access,
+                )
+            }
+        };
+        let Filing { reader, needs, .. } = *filing;
+        let key = LoanKey::new(&self.state.filings.keys[&reader]);
+        let note = source::Note { lender: self.identity.proof(), statement, access };
+        let letter = key.seal(job, &note, &mut self.rng);
+        let deposit = Deposit { reader, needs, letter, attached: attached.map(|it| it.1) };
+        self.leave_slip(Slip(vec![key.tag(job)], Some(deposit)), NOTE_BYTES)
     }
 
     fn post(&mut self, letter: Letter, filing: &Filing, attached: Option<(u64, u32)>) -> Result {
@@ -433,11 +468,11 @@ impl<D: Disk> Worker<D> {
     }
 }
 
-/// Those of the outcome's deposit, and of a large request's.
-fn tags(key: &MailboxKey, job: JobId, filing: &Filing) -> [Vec<ByteTag>; 2] {
+/// Those of the outcome's deposit, of a large request's, and of the note for borrowers.
+fn tags(key: &MailboxKey, job: JobId, filing: &Filing) -> [Vec<ByteTag>; 3] {
     let typed = filing.caseless.and(filing.key.clone());
     let caseless = typed.clone().filter(|_| filing.caseless == Some(true));
     let names = [Some(Name::Outcome(job)), typed.map(Name::Key), caseless.map(Name::CaselessKey)];
     let outcome = names.iter().flatten().map(|name| key.tag(name)).collect();
-    [outcome, vec![key.tag(&Name::Request(job))]]
+    [outcome, vec![key.tag(&Name::Request(job))], vec![LoanKey::new(key).tag(job)]]
 }

@@ -12,7 +12,6 @@
 //! | `State` | what the journal's records add up to |
 //! | `Commits` | the records on their way into the journal, and what waits for them |
 //! | `Scheduler` | the stage of each unfinished job, the queue and the slots |
-//! | `Rush` | the results that wait for a turn at a busy relay |
 //! | `Sessions` | clients' sessions, who watches which job, and what waits to be sent |
 //! | `Space`, `Uploads` | the room that is promised, and input files that are on their way |
 //!
@@ -25,6 +24,7 @@ mod admission;
 mod adoption;
 mod calls;
 mod cancels;
+mod children;
 mod claims;
 mod commits;
 mod compaction;
@@ -35,15 +35,18 @@ mod fleet;
 mod gate;
 mod grants;
 mod history;
+mod hosts;
 mod key_list;
 mod left;
 mod lending;
 mod lookup;
 mod mailbox;
 mod metrics;
+mod outflows;
 mod packing;
 mod pauses;
 mod policy;
+mod pool;
 mod readers;
 mod recording;
 mod recovery;
@@ -64,6 +67,7 @@ mod uploading;
 mod waiting;
 
 pub use admin::{Answer, Command};
+pub(crate) use commits::moving_average;
 pub use effect::Effect;
 pub use packing::{DiskOp, Disposable, OutputDisk, Sealed, Stored, Tried};
 pub use pauses::PauseStatus;
@@ -115,16 +119,22 @@ pub struct Worker<D: Disk> {
 
     // Each of these belongs to one file.
     backlog: calls::Backlog,
+    cancel_reach: sealrun_protocol::cancel_set::Reach,
     claims: Option<Box<claims::Claims>>,
     partings: claims::Partings,
     compaction: compaction::Compaction,
     fleet: fleet::Fleet,
+    hosts: hosts::Hosts,
     left: left::Left,
     lending: lending::Lending,
     mailbox: mailbox::Mailbox,
     key_pass: Option<key_list::Pass>,
+    outflows: outflows::Outflows,
     packers: BTreeMap<JobId, packing::Packer>,
+    parents: children::Parents,
     policy: policy::Policy,
+    /// If its tasks run on other workers.
+    pool: Option<Box<pool::Pool>>,
     readers: readers::Readers,
     settings: settings::Standing,
     sources: sources::Sources,
@@ -195,10 +205,17 @@ impl<D: Disk> Worker<D> {
             Settings { own_mirrors, own_may_be_old: true, recovering, has_served, ..settings };
         let space =
             space::Space::new(disk.capacity().unwrap_or_default().size, settings.reserve_bytes);
+        let dispatcher = || crate::pool::Dispatcher::new(identity.clone(), rng.fork());
+        let pool = config.is_pool().then(dispatcher).map(|it| pool::Pool::new(it).into());
+        let first = Effect::Blobs(crate::blobs::Call::LeaveInputsOnMirrors);
+        let effects = VecDeque::from_iter(config.is_pool().then_some(first));
         Ok(Self {
             journal: Journal::open(disk, identity.clone(), settings, rng.fork(), now)?,
             commits: commits::Commits::new(identity.clone()),
-            scheduler: scheduler::Scheduler::new(config.slots),
+            scheduler: match pool {
+                Some(_) => scheduler::Scheduler::without_slots(),
+                None => scheduler::Scheduler::new(&config),
+            },
             sessions: sessions::Sessions::new(identity.clone()),
             settings: settings::Standing::new(config.clone()),
             identity,
@@ -213,16 +230,21 @@ impl<D: Disk> Worker<D> {
             space,
             uploads: Default::default(),
             backlog: Default::default(),
+            cancel_reach: Default::default(),
             claims: None,
             partings: Default::default(),
             compaction: Default::default(),
             fleet: Default::default(),
+            hosts: Default::default(),
             left: Default::default(),
             lending: Default::default(),
             mailbox: Default::default(),
             key_pass: None,
+            outflows: Default::default(),
             packers: BTreeMap::new(),
+            parents: Default::default(),
             policy: Default::default(),
+            pool,
             readers: Default::default(),
             sources: Default::default(),
             spill: Default::default(),
@@ -230,7 +252,7 @@ impl<D: Disk> Worker<D> {
             suspended_under: BTreeSet::new(),
             time: Default::default(),
             totals: Default::default(),
-            effects: VecDeque::new(),
+            effects,
             commands: VecDeque::new(),
             recheck_at: now.tick,
             progress_at: now.tick,
@@ -247,6 +269,7 @@ impl<D: Disk> Worker<D> {
         self.claims.iter_mut().for_each(|claims| claims.handle_link(&event, now.tick));
         self.partings.handle_link(&event, now.tick);
         self.sources.asker.handle_link(&event, now);
+        self.pool.iter_mut().for_each(|it| it.dispatcher.handle_link(&event, now.tick));
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
@@ -302,6 +325,7 @@ impl<D: Disk> Worker<D> {
         // Before any outcome leaves for a reader who has just lost the right to it.
         self.obey_policy();
         self.release_committed();
+        self.advance_outflows()?;
         self.keep_time()?;
         self.watch_refill();
         self.note_keyed_tasks()?;
@@ -312,13 +336,17 @@ impl<D: Disk> Worker<D> {
         self.probe_for_fence();
         self.end_doubt()?;
         self.advance_left()?;
+        self.obey_cancel_sets()?;
         self.advance_claims()?;
         self.lend_ended()?;
         self.advance_sources()?;
+        self.advance_pool()?;
+        self.hand_back_if_stopping()?;
         self.start_jobs()?;
         self.guard_instruments();
+        self.pool.iter_mut().for_each(|it| it.dispatcher.flush(&mut self.commands));
         self.remove_spilled()?;
-        self.schedule_uploads();
+        self.advance_uploads()?;
         self.obey_policy();
         self.deposit_ahead_of_carries()?;
         self.compact()?;
@@ -362,7 +390,9 @@ impl<D: Disk> Worker<D> {
             self.partings.poll_timeout(self.now.tick),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),
             self.scheduler.poll_timeout(self.now.tick),
+            self.dispatcher().and_then(|it| it.poll_timeout()).filter(|_| self.serving),
             self.supervision.poll_timeout(),
+            self.outflows.poll_timeout(self.now.tick),
             self.journal.poll_timeout(),
         ];
         timers.into_iter().flatten().min()
@@ -386,7 +416,8 @@ impl<D: Disk> Worker<D> {
     fn needs_rechecks(&self) -> bool {
         self.unlisted
             || !self.uploads.is_empty()
-            || self.uploads.has_parked() && !self.scheduler.is_empty()
+            || self.uploads.cache.is_untrimmed()
+            || self.uploads.cache.has_idle() && !self.scheduler.is_empty()
             || self.left.needs_rechecks()
             || self.space.is_short()
             || self.space.relies_on_measures()

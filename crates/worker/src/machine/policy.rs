@@ -4,7 +4,7 @@
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
 use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
-use crate::{blobs::Call, state::record::Record};
+use crate::{blobs::Call, fleet::PoolUser, state::record::Record};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
     Address, BlobId, Hash, JobId, PublicKeys, Reader,
@@ -36,6 +36,7 @@ pub struct Policy {
     /// Answers that wait for the next policy.
     held: Vec<Step>,
     readers: Arc<Readers>,
+    pool_users: Vec<PoolUser>,
     /// Who may rebuild the worker, each with the fleet that they administer, if that is why.
     holders: BTreeMap<Address, Option<Address>>,
     /// The worker's keys, sealed to each holder whose own keys have come.
@@ -94,8 +95,8 @@ impl<D: Disk> Worker<D> {
         }
         self.policy.recoveries = recoveries;
         self.policy.note_change();
-        for (job, blob) in self.state.blobs.clone() {
-            self.name_readers(job, blob);
+        for (job, blobs) in self.state.blobs.clone() {
+            self.name_readers(job, blobs);
         }
     }
 
@@ -120,16 +121,19 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    pub(super) fn name_readers(&mut self, job: JobId, blob: BlobId) {
+    pub(super) fn name_readers(&mut self, job: JobId, blobs: Vec<BlobId>) {
         let Some(known) = self.state.jobs.get(&job) else { return };
         let Some(grant) = self.state.grants.get(&known.grant) else { return };
         let user = self.audience(&Reader::Person(grant.name.clone()));
         let user = dated(user, known.first_seq.min(self.journal.committed()));
         let others = self.state.sharing.of(&job).iter().map(|reader| self.audience(reader));
-        let list = [user].into_iter().chain(others).collect();
-        self.effects.push_back(Effect::Blobs(Call::SetReaders(blob, list)));
+        let parent = self.state.pools.children.get(&job);
+        let in_pool = parent.map(|it| self.audience_in_pool(it.pool, &grant.name));
+        let list = Vec::from_iter([user].into_iter().chain(in_pool).chain(others));
+        self.effects
+            .extend(blobs.iter().map(|&blob| Effect::Blobs(Call::SetReaders(blob, list.clone()))));
         if known.is_uncollected() {
-            self.effects.push_back(Effect::Blobs(Call::Uncollected(blob)));
+            self.effects.push_back(Effect::Blobs(Call::Uncollected(blobs)));
         }
     }
 
@@ -143,6 +147,9 @@ impl<D: Disk> Worker<D> {
             return;
         }
         self.sessions.retain_watchers(|user, job| self.state.may_read(user, job));
+        let fleet = self.config.fleet.as_ref().zip(self.roster());
+        self.policy.pool_users =
+            fleet.map_or_else(Vec::new, |(own, roster)| self.state.pool_users(own.fleet, roster));
         let (readers, holders) = (self.readers(), self.holders());
         if readers != *self.policy.readers {
             self.policy.readers = readers.into();
@@ -230,6 +237,9 @@ impl<D: Disk> Worker<D> {
                 readers.insert(grant.address, audience);
             }
         }
+        for PoolUser { address, name, pool, .. } in &self.policy.pool_users {
+            readers.insert(*address, self.audience_in_pool(*pool, name));
+        }
         readers
     }
 
@@ -245,7 +255,8 @@ impl<D: Disk> Worker<D> {
     fn ends(&self) -> Option<Ends> {
         let holder = |(name, end)| Some((self.state.grant_named(name)?.address, end));
         let (fleet, version) = (self.config.fleet.as_ref()?.fleet, self.roster()?.version());
-        Some(Ends::new(fleet, version, self.state.fleet.ends().filter_map(holder)))
+        let in_pools = self.policy.pool_users.iter().filter_map(|it| Some((it.address, it.end?)));
+        Some(Ends::new(fleet, version, self.state.fleet.ends().filter_map(holder).chain(in_pools)))
     }
 
     /// The owner, and every administrator of the worker's fleet.
@@ -258,6 +269,11 @@ impl<D: Disk> Worker<D> {
         let owners_fleet = fleet.filter(|_| !self.state.is_owned_by(OWNER));
         let owner = self.state.owner.as_ref().map(|owner| (owner.address, owners_fleet));
         owner.into_iter().chain(admins.map(|admin| (admin.address, fleet))).collect()
+    }
+
+    fn audience_in_pool(&self, pool: Address, name: &str) -> Address {
+        let own = self.audience(&Reader::Person(name.into()));
+        Address(Hash::labelled("sealrun/1/audience/pool", &[&own.0, &pool.0]).0)
     }
 
     /// Keyed, so that a mirror cannot guess the name behind it.

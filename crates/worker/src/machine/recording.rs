@@ -58,6 +58,7 @@ impl<D: Disk> Worker<D> {
     /// Makes a statement that follows from what is recorded already, and so needs no record.
     pub(super) fn declare(&mut self, session: SessionId, job: JobId, verdict: Verdict) {
         let time_ms = self.state.clock.time_ms();
+        self.state.cancel_sets.note_declared(job);
         match session {
             NO_SESSION => self.left.is_declared = true,
             _ => self.commits.declare(session, &Statement { job, time_ms, verdict }),
@@ -91,7 +92,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn append_batch(&mut self) -> Result {
         if self.commits.is_open() {
             let Self { commits, journal, state, sessions, rng, .. } = self;
-            let waiting = |job| sessions.waiting_client(job);
+            let waiting =
+                |job| sessions.waiting_client(job).filter(|_| !state.pools.is_child(&job));
             let (batch, keys) = commits.append(journal, &state.clock, waiting, rng, self.now)?;
             sessions.note_ahead(keys);
             batch.records.iter().for_each(|record| state.apply(record, batch.seq));
@@ -113,12 +115,18 @@ impl<D: Disk> Worker<D> {
                     self.spill.note_ended(&job);
                     self.lending.note_ended(job);
                     self.sources.note_ended(job);
+                    self.outflows.note_ended(job, self.state.blobs.get(&job));
+                }
+                // It may be a left request that a step has named.
+                if let Record::Settled(head, _) = record {
+                    self.lending.note_ended(head.job);
+                    self.sources.note_ended(head.job);
                 }
                 // A blob's list is dated by its job's first entry, which compaction moves.
                 if let Some(job) = record.ended()
-                    && let Some(&blob) = self.state.blobs.get(&job)
+                    && let Some(blobs) = self.state.blobs.get(&job)
                 {
-                    self.name_readers(job, blob);
+                    self.name_readers(job, blobs.clone());
                 }
             }
             for (job, statement, last) in batch.records.iter().filter_map(Record::statement) {
@@ -134,8 +142,16 @@ impl<D: Disk> Worker<D> {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
             Step::Deposit(job) => self.mailbox.note_owed(job),
+            Step::Unpin(job) => self.unpin(job, self.state.clock.time_ms()),
             Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Claims(due) => self.handle_claims_committed(due),
+            Step::Order(member, order) if let Some(pool) = self.dispatcher_mut() => {
+                pool.order(member, order)
+            }
+            Step::Heard(member) if let Some(pool) = self.dispatcher_mut() => {
+                pool.note_committed(member)
+            }
+            Step::Order(..) | Step::Heard(_) => {}
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

@@ -18,7 +18,9 @@
 mod order;
 mod parked;
 
-use super::{Effect, Result, Worker, adoption::unvouched, commits::entry, scheduler::Stage};
+use super::{
+    Effect, Result, Worker, adoption::unvouched, commits::entry, scheduler::Stage, space::Names,
+};
 use crate::{
     blobs::Purpose,
     state::{Job, Phase, record::Record},
@@ -30,16 +32,19 @@ use sealrun_protocol::{
 };
 use sealrun_runner::Adoptee;
 use sealrun_storage::Disk;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 const RECALLED_RESULTS: usize = 256;
 
 impl<D: Disk> Worker<D> {
     pub(super) fn recover(&mut self) -> Result {
         let (state, mut failure) = (&mut self.state, Ok(()));
-        let mut parked = Parked::default();
+        let (mut parked, mut trees) = (Parked::default(), BTreeMap::new());
         self.journal.replay(|seq, payload| match entry::decode(seq, payload) {
-            Ok(records) => parked.apply_all(state, &records, seq),
+            Ok(records) => {
+                trees.extend(records.iter().filter_map(accepted_tree));
+                parked.apply_all(state, &records, seq)
+            }
             Err(error) => failure = Err(error),
         })?;
         parked.put_back(state);
@@ -58,6 +63,12 @@ impl<D: Disk> Worker<D> {
         let order = self.open_jobs_in_order()?;
         self.state.blobs.retain(|job, _| self.state.jobs.contains_key(job));
         self.recall_result_sizes()?;
+        for (job, (names, time_ms)) in trees {
+            if self.state.jobs.get(&job).is_some_and(|known| known.phase.is_final()) {
+                self.uploads.cache.pin(job, names);
+                self.unpin(job, time_ms);
+            }
+        }
         let (mut blobs, mut adoptees) = (HashSet::new(), Vec::new());
         let mut held = self.read_spilled()?;
         for (job, seq) in order {
@@ -69,20 +80,20 @@ impl<D: Disk> Worker<D> {
             }
         }
         for job in self.state.blobs.keys().copied().collect::<Vec<_>>() {
-            if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), .. }) =
+            if let Verdict::Ended(Outcome { output: Some(payload), .. }) =
                 self.last_verdict(job, self.state.jobs[&job])?.verdict
             {
-                self.effects.push_back(Effect::Keep(Purpose::Retained, blob));
+                self.effects.push_back(Effect::Keep(Purpose::Retained, payload.blobs()));
             }
         }
         for effect in &self.effects {
-            if let Effect::Keep(_, blob) = effect {
-                blobs.insert(blob.id);
+            if let Effect::Keep(_, kept) = effect {
+                blobs.extend(kept.iter().map(|blob| blob.id));
                 // Until the blob store has looked, the disk may have none of it.
-                self.space.returning += blob.len;
+                self.space.returning += kept.iter().map(|blob| blob.len).sum::<u64>();
             }
         }
-        blobs.extend(self.scheduler.jobs().filter_map(|(_, active)| active.result_blob()));
+        blobs.extend(self.scheduler.jobs().flat_map(|(_, active)| active.result_blobs()));
         blobs.extend(self.sources.copies());
         if self.supervision.id().is_some() {
             self.effects.push_front(Effect::Adopt(adoptees));
@@ -113,11 +124,11 @@ impl<D: Disk> Worker<D> {
         jobs.sort_unstable_by_key(|(_, known)| known.last_seq);
         for &(job, known) in &jobs[jobs.len().saturating_sub(RECALLED_RESULTS)..] {
             let request: Request = codec::decode(&self.accepted(job, known)?.request.body)?;
-            if let Verdict::Ended(Outcome { output: Some(Payload::Blob(blob)), state, .. }) =
+            if let Verdict::Ended(Outcome { output: Some(payload), state, .. }) =
                 self.last_verdict(job, known)?.verdict
                 && let Some(task) = request.task()
             {
-                self.space.note_result(task, blob.len, state == State::Succeeded);
+                self.space.note_result(task, payload.size(), state == State::Succeeded);
             }
         }
         Ok(())
@@ -133,11 +144,18 @@ impl<D: Disk> Worker<D> {
         let accepted = self.accepted(job, known)?;
         let request: Request = codec::decode(&accepted.request.body)?;
         let is_understood = request.is_all_of(&accepted.request);
+        let request = match &accepted.child {
+            Some(child) => child.as_own(request, accepted.head.grant),
+            None => request,
+        };
         let epoch = self.journal.history_of(request.epoch);
         let same_epoch = epoch == self.journal.history();
-        let inputs = request.inputs.as_ref().and_then(Payload::blob).cloned();
-        let upload = inputs.as_ref().map(|blob| blob.id);
-        self.enqueue(job, request, accepted.task, accepted.request.body.len(), upload);
+        // A child's inputs are pinned by its pool.
+        let own = Some(&request).filter(|_| accepted.child.is_none());
+        let inputs =
+            own.and_then(|it| it.inputs.as_ref()).map(Payload::blobs).filter(|it| !it.is_empty());
+        own.and_then(Names::of).into_iter().for_each(|names| self.uploads.cache.pin(job, names));
+        self.enqueue(job, request, accepted.task, accepted.request.body.len());
         self.scheduler.job_mut(job).spans_gap = self.open_gap().filter(|_| !same_epoch);
         if let Some(outcome) = held {
             return self.end_packed(job, outcome).map(|()| None);
@@ -145,7 +163,7 @@ impl<D: Disk> Worker<D> {
         // Unless its start says what it was promised.
         let need = self.space.need(self.scheduler[&job].task(), &self.config.tasks);
         self.scheduler.job_mut(job).promise = need.ample;
-        let keep_inputs = inputs.map(|blob| Effect::Keep(Purpose::Inputs(job), blob));
+        let keep_inputs = inputs.map(|blobs| Effect::Keep(Purpose::Inputs(job), blobs));
         let note = match known.phase {
             Phase::Accepted if same_epoch || Some(epoch) == self.journal.follows() => {
                 self.scheduler.job_mut(job).spans_gap = None;
@@ -159,11 +177,25 @@ impl<D: Disk> Worker<D> {
             Phase::Started { .. } => "the worker stopped as it was about to run, or while it ran",
             _ => "the worker's mirrors were lost, so it cannot tell whether the job ran",
         };
-        let (changed, supervisor, promise, sources) = match known.phase {
+        let (changed, supervisor, promise, sources, child, share) = match known.phase {
             Phase::Started { .. } => self.find(known.last_seq, |record| match *record {
                 Record::Started {
-                    job: id, definition, supervisor, promise, ref sources, ..
-                } if id == job => Some((definition, supervisor, promise, sources.clone())),
+                    job: id,
+                    definition,
+                    supervisor,
+                    promise,
+                    ref sources,
+                    ref child,
+                    ref share,
+                    ..
+                } if id == job => Some((
+                    definition,
+                    supervisor,
+                    promise,
+                    sources.clone(),
+                    child.clone(),
+                    share.clone(),
+                )),
                 _ => None,
             })?,
             _ => Default::default(),
@@ -173,6 +205,11 @@ impl<D: Disk> Worker<D> {
         }
         let (note, definition) = (note.into(), changed.or(Some(accepted.task)));
         self.scheduler.job_mut(job).sources.clone_from(&sources);
+        if let Some(child) = child {
+            self.effects.extend(keep_inputs);
+            self.resume_child(*child);
+            return Ok(None);
+        }
         let outcome =
             Outcome { note, definition, sources, ..Outcome::new(State::Interrupted, None) };
         if supervisor.and(self.supervision.id()).is_none() {
@@ -183,6 +220,7 @@ impl<D: Disk> Worker<D> {
             return Ok(None);
         }
         self.effects.extend(keep_inputs);
+        share.into_iter().for_each(|it| self.scheduler.give_share(job, *it));
         Ok(Some(self.adopt(job, supervisor, same_epoch, outcome)))
     }
 
@@ -208,4 +246,12 @@ impl<D: Disk> Worker<D> {
         }
         Ok(None)
     }
+}
+
+/// A job whose inputs may be cached, and when it was accepted.
+fn accepted_tree(record: &Record) -> Option<(JobId, (Names, u64))> {
+    let Record::Accepted(accepted) = record else { return None };
+    let names =
+        Names::of(&codec::decode(&accepted.request.body).ok()?).filter(Names::is_reusable)?;
+    Some((accepted.head.job, (names, accepted.time_ms().ok()?)))
 }

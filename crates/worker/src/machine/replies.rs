@@ -65,6 +65,9 @@ impl<D: Disk> Worker<D> {
     /// As [`Self::answer`], with the job's progress.
     pub(super) fn watch(&mut self, session: SessionId, job: JobId, wants_receipt: bool) {
         self.answer(session, job, wants_receipt);
+        if self.scheduler.get(&job).is_some() {
+            self.announce_to(session, job, u32::MAX);
+        }
         for message in self.progress_report(job) {
             self.sessions.send(session, message);
         }

@@ -9,6 +9,7 @@ use sealrun_protocol::{
     Address, codec,
     history::Ending,
     job::{Request, Statement},
+    message::Load,
 };
 use sealrun_storage::Disk;
 use serde::{Serialize, Serializer};
@@ -32,6 +33,9 @@ pub struct Status {
     pub running: usize,
     pub storing: usize,
     pub slots: usize,
+    /// If it is a pool.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub members: Option<Vec<crate::pool::MemberStatus>>,
     /// Within their retention.
     pub jobs: usize,
     /// Past their retention, and not collected.
@@ -102,7 +106,8 @@ impl<D: Disk> Worker<D> {
             suspended: self.scheduler.suspended(),
             running: self.scheduler.running(),
             storing: self.scheduler.storing(),
-            slots: self.config.slots,
+            slots: self.dispatcher().map_or(self.config.slots, |it| it.slots(self.now.tick)),
+            members: self.dispatcher().map(|it| it.status(self.now.tick)),
             jobs: self.state.jobs.len() - self.state.overdue.len(),
             stranded: Some(self.stranded_results()).filter(|&count| count > 0),
             kept: self.state.overdue.len(),
@@ -133,6 +138,23 @@ impl<D: Disk> Worker<D> {
             longest_commit_ms: self.commits.times().longest.as_millis() as u64,
             journal: self.journal.status(),
             offline: self.offline.clone(),
+        }
+    }
+
+    pub(super) fn load(&self) -> Load {
+        let Self { scheduler, config, now, .. } = self;
+        let ledger = scheduler.stock.ledger();
+        let (running, slots, (used, resources)) = match self.dispatcher() {
+            Some(pool) => (pool.running(), pool.slots(now.tick), pool.use_of_resources(now.tick)),
+            None => (scheduler.running(), scheduler.slots(), (ledger.used(), ledger.total)),
+        };
+        let has_needs = config.tasks.iter().any(|(_, task)| task.needs.is_some());
+        Load {
+            running: running as u64,
+            queued: (scheduler.queued() + scheduler.running()).saturating_sub(running) as u64,
+            slots: slots as u64,
+            used: has_needs.then_some(used),
+            resources: has_needs.then_some(resources),
         }
     }
 
@@ -201,6 +223,8 @@ impl<D: Disk> Worker<D> {
             "ended_at": null,
             "started_at": null,
             "exited_at": null,
+            "cpu_seconds": null,
+            "peak_memory_bytes": null,
         });
         if self.has_ended(known) {
             let Ending { summary: outcome, time_ms, ran, .. } = self.ending(job, known)?;
@@ -210,6 +234,8 @@ impl<D: Disk> Worker<D> {
             row["ended_at"] = json!(timestamp(self.state.clock.date_of(time_ms)));
             row["started_at"] = json!(ran.map(|it| timestamp(it.started_ms)));
             row["exited_at"] = json!(ran.map(|it| timestamp(it.exited_ms)));
+            row["cpu_seconds"] = json!(ran.and_then(|it| it.cpu_seconds()));
+            row["peak_memory_bytes"] = json!(ran.and_then(|it| it.peak_memory_bytes));
         }
         Ok(row)
     }

@@ -198,7 +198,9 @@ impl<D: Disk> Worker<D> {
             self.journal.set_own_mirrors(config.mirrors.clone());
         }
         self.settings.needs_restart = !config.starts_like(&self.settings.started_with);
-        self.config = config;
+        (self.config, self.parents.tasks) = (config, None);
+        self.scheduler.stock.configure(&self.config);
+        self.use_members_tasks();
         self.scheduler.recall();
     }
 

@@ -8,13 +8,10 @@ use super::{
     Effect, Result, Room, Worker,
     ending::{REVOKED, unstarted},
     gate::Obstacle,
-    scheduler::{Active, PendingStart, Stage, Unspent},
+    scheduler::{Active, PendingStart, Stage, Turn, Unspent},
 };
 use crate::state::record::Record;
-use sealrun_protocol::{
-    Hash, JobId,
-    job::{Payload, State},
-};
+use sealrun_protocol::{Hash, JobId, job::State};
 use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
 use std::collections::HashSet;
@@ -36,6 +33,7 @@ impl<D: Disk> Worker<D> {
             }
         }
         starts.into_iter().try_for_each(|start| self.requeue(start))?;
+        self.recall_children();
         self.review_queue()
     }
 
@@ -55,6 +53,9 @@ impl<D: Disk> Worker<D> {
     /// A launched job's program has begun. Once its command has exited, it waits for these others.
     pub fn handle_running(&mut self, job: JobId, awaited: Option<String>) {
         self.scheduler.note_running(job, awaited, self.now.tick);
+        if self.scheduler.get(&job).is_some_and(Active::is_launched) {
+            self.outflows.note_running(job, self.now.tick);
+        }
     }
 
     /// How many of the jobs that have not started would fail under these tasks, and why one would.
@@ -72,6 +73,11 @@ impl<D: Disk> Worker<D> {
         Some((1 + reasons.count(), first))
     }
 
+    /// For [`sealrun_runner::Runner::set_patience`].
+    pub fn patience(&self) -> std::time::Duration {
+        self.scheduler.patience(self.commits.times())
+    }
+
     pub(super) fn start_jobs(&mut self) -> Result {
         self.launch_committed()?;
         let (times, now) = (self.commits.times(), self.now);
@@ -87,7 +93,25 @@ impl<D: Disk> Worker<D> {
     }
 
     fn give_slots(&mut self, room: &mut Option<Room>) -> Result {
-        while let Some(job) = self.gate().next_for_slot() {
+        while let Some(turn) = self.gate().next_for_slot() {
+            let (job, host) = match turn {
+                Turn::Slot(job, host) => (job, host),
+                Turn::Waitlist(job) => {
+                    self.scheduler.join_waitlist(job, self.now.tick);
+                    continue;
+                }
+            };
+            let needs = host.and_then(|_| self.gate().needs(job));
+            if let Some(pool) = &mut self.pool {
+                let job_to_place = super::pool::to_place(job, &self.scheduler[&job]);
+                pool.dispatcher.place(job_to_place, host, self.journal.epoch(), self.now.tick);
+                needs.inspect(|&it| {
+                    self.scheduler.note_holding(job, it, pool.dispatcher.resources())
+                });
+                self.scheduler.take_turn(job);
+                self.set_stage(job, Stage::Staging);
+                continue;
+            }
             if let Err(obstacle) = self.find_room(job, room) {
                 self.space.note_shortage(self.scheduler[&job].task(), obstacle);
                 continue;
@@ -95,6 +119,9 @@ impl<D: Disk> Worker<D> {
             let ahead = self.scheduler.take_turn(job);
             self.set_stage(job, Stage::Staging);
             self.scheduler.set_ahead(job, ahead);
+            if let Some(needs) = needs {
+                self.scheduler.give_share(job, self.scheduler.stock.choose(needs));
+            }
             let active = self.scheduler.job_mut(job);
             active.is_unpacking = active.inputs.is_some() || active.has_sources();
             active.has_files |= active.is_unpacking;
@@ -157,7 +184,8 @@ impl<D: Disk> Worker<D> {
     }
 
     fn start(&mut self, job: JobId) -> Result {
-        if let Some(why) = self.key_clash(job)?.or(self.veto(job)?) {
+        if let Some(why) = self.key_clash(job)?.or(self.veto(job)?).or_else(|| self.child_veto(job))
+        {
             return self.end(job, unstarted(State::Failed, &why));
         }
         let (active, ahead) = (&self.scheduler[&job], self.scheduler.is_ahead(&job));
@@ -169,12 +197,24 @@ impl<D: Disk> Worker<D> {
         launch.pool = Hash::labelled("sealrun/1/slots", &pool);
         // A sweep can fill every core, and must not keep any worker on this machine from answering.
         launch.yields = ahead;
+        let share = self.scheduler.stock.shares().get(&job).cloned().map(Box::new);
+        share.iter().for_each(|it| launch.assign(it.amount.cpus, &it.gpus));
         let definition = self.scheduler.job_mut(job).start_under(Some(definition));
         let promise = Some(self.scheduler[&job].promise).filter(|it| *it != Default::default());
         let supervisor = self.supervision.id();
         let sources = self.sources.digests(&job);
         self.scheduler.job_mut(job).sources.clone_from(&sources);
-        self.record(Record::Started { job, ahead, definition, supervisor, promise, sources })?;
+        let child = self.dispatcher().and_then(|it| it.child_of(&job)).map(Box::new);
+        self.record(Record::Started {
+            job,
+            ahead,
+            definition,
+            supervisor,
+            promise,
+            sources,
+            child,
+            share,
+        })?;
         self.set_stage(job, Stage::Starting(PendingStart::new(launch)));
         Ok(())
     }
@@ -205,7 +245,11 @@ impl<D: Disk> Worker<D> {
         if let Some(why) = self.veto(job)? {
             self.end(job, unstarted(State::Failed, &why))?;
         } else if let Stage::Starting(start) = self.set_stage(job, Stage::Launched) {
-            self.effects.push_back(Effect::Launch(start.permit(&self.journal)));
+            let permit = start.permit(&self.journal);
+            match self.pool {
+                Some(_) => self.dispatch(permit)?,
+                None => self.effects.push_back(Effect::Launch(permit)),
+            }
             self.scheduler.note_launch(self.now.tick);
         }
         Ok(true)
@@ -270,10 +314,19 @@ impl<D: Disk> Worker<D> {
             let what = if active.adopted.is_some() { "adopting" } else { "starting" };
             tracing::info!(%job, task = active.task(), user = active.user(), "{what}");
         } else if let Stage::Exited(outcome) = &stage
-            && let Some(blob) = outcome.output.as_ref().and_then(Payload::blob)
+            && let Some(payload) = &outcome.output
         {
-            self.space.note_result(active.task(), blob.len, outcome.state == State::Succeeded);
-            self.name_readers(job, blob.id);
+            self.space.note_result(
+                active.task(),
+                payload.size(),
+                outcome.state == State::Succeeded,
+            );
+            self.name_readers(job, payload.blob_ids());
+        }
+        if let (Stage::Queued | Stage::Awaiting | Stage::Suspended, Some(pool)) =
+            (&stage, self.dispatcher_mut())
+        {
+            pool.unplace(&job);
         }
         let left = self.scheduler.set_stage(job, stage);
         if self.scheduler[&job].has_sources() {

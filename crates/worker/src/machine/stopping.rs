@@ -28,6 +28,7 @@ impl<D: Disk> Worker<D> {
         self.mode = Mode::Stopping;
         self.refill = Some(Refill { upto: self.journal.last_seq(), copied: 0 });
         self.scheduler.recall();
+        self.announce_stop();
         self.note_progress();
     }
 

@@ -1,16 +1,16 @@
-//! Requests that wait for their input files.
+//! Requests that wait for their input files, and the cache that keeps those.
 
 use super::{
     Effect, Result, Worker,
     admission::Inputs,
     commits::Step,
-    space::{Room, Spare, Storage, Upload, behind_inputs},
+    sessions::Caller,
+    space::{Changes, Room, Spare, Storage, Upload, behind_inputs},
     waiting::unpacked,
 };
-use crate::blobs::Call;
+use crate::{blobs::Call, state::record::Claim};
 use sealrun_protocol::{
-    BlobId, JobId, PublicKeys,
-    job::Blob,
+    Address, BlobId, JobId, PublicKeys,
     message::{Wait, WorkerMessage},
 };
 use sealrun_storage::Disk;
@@ -24,6 +24,20 @@ impl<D: Disk> Worker<D> {
         self.sessions.send(session, WorkerMessage::NotNow(job, why));
         if let Some(reason) = self.uploads.reason_of(job) {
             self.sessions.send(session, WorkerMessage::Waiting(job, reason.to_string()));
+        }
+    }
+
+    pub(super) fn say_lacking(&mut self, job: JobId, indexes: Vec<u16>) {
+        if let Some(upload) = self.uploads.get(job).filter(|_| self.uploads.cache.is_pinned(job)) {
+            self.sessions.send(upload.caller.session, WorkerMessage::Lacking(job, indexes));
+        }
+    }
+
+    pub(super) fn name_members(&mut self, caller: Caller, known: &[Address]) {
+        let is_news = self.journal.mirrors().map(PublicKeys::address).ne(known.iter().copied());
+        if is_news && self.state.grant_of(caller.user).is_some() {
+            let members = self.journal.mirrors().cloned().collect();
+            self.sessions.send(caller.session, WorkerMessage::Members(members));
         }
     }
 
@@ -42,11 +56,10 @@ impl<D: Disk> Worker<D> {
         self.admit(caller, request, false, inputs)
     }
 
-    /// Otherwise one user could have another's blob deleted by naming it as an input.
-    pub(super) fn blob_is_taken(&self, job: JobId, blob: &Blob) -> bool {
-        self.uploads.has_rival(job, blob.id, |ms| self.state.has_passed(ms))
-            || self.state.blobs.values().any(|&id| id == blob.id)
-            || self.scheduler.jobs().any(|(_, active)| active.holds(blob.id))
+    /// Otherwise one user could have another's result deleted by naming it as an input.
+    pub(super) fn is_result(&self, blob: BlobId) -> bool {
+        self.state.blobs.values().flatten().any(|&id| id == blob)
+            || self.scheduler.jobs().any(|(_, active)| active.result_blobs().contains(&blob))
     }
 
     /// What is not known to have all its copies. After a start or a change of members,
@@ -59,7 +72,7 @@ impl<D: Disk> Worker<D> {
         let members = self.journal.mirrors().map(PublicKeys::address);
         let blobs = match &self.space.short_of_copies {
             Some((counted, count)) if members.eq(counted.iter().copied()) => *count,
-            _ => self.state.blobs.len(),
+            _ => self.state.blobs.values().map(Vec::len).sum(),
         };
         // A result that is being stored may be one of those blobs already.
         blobs.max(self.scheduler.storing())
@@ -70,13 +83,15 @@ impl<D: Disk> Worker<D> {
     /// copy that has taken over from this one, unless a later commit shows that none has.
     pub(super) fn drop_strays(&mut self, strays: &[BlobId]) -> Result {
         let mut strays = BTreeSet::from_iter(strays.iter().copied());
-        let open = self.scheduler.jobs().flat_map(|(_, it)| [it.upload, it.result_blob()]);
+        let open = self.scheduler.jobs().flat_map(|(_, it)| it.result_blobs());
         self.state
             .blobs
             .values()
+            .flatten()
             .copied()
-            .chain(open.flatten())
+            .chain(open)
             .for_each(|it| _ = strays.remove(&it));
+        strays.retain(|&blob| !self.uploads.cache.contains(blob));
         if !strays.is_empty() {
             self.reserve(0)?;
             let drop = Call::DropStrays(strays.into_iter().collect());
@@ -90,30 +105,69 @@ impl<D: Disk> Worker<D> {
             if is_late {
                 self.upload_ended(job, Inputs::Unseen)?;
             }
-            self.uploads.park(job, self.now.tick, &mut self.effects);
+            self.uploads.park(job, self.state.clock.time_ms());
         }
-        self.uploads.expire_parked(self.now.tick, &mut self.effects);
+        if self.uploads.cache.has_idle() || self.uploads.cache.is_untrimmed() {
+            // An upload stops only some time after its grant has ended.
+            self.uploads.cache.remove_revoked_uploads(|grant| self.state.is_live(grant));
+            let left = self.room_left();
+            let left = self.room_for_inputs(left);
+            self.uploads.cache.trim(left, self.state.clock.time_ms());
+        }
+        self.uploads.note_change();
         Ok(())
     }
 
+    /// The job will never start again, so its inputs are only cached once that is committed.
+    pub(super) fn release_inputs(&mut self, job: JobId) {
+        if self.uploads.cache.is_pinned(job) {
+            self.after_commit(Step::Unpin(job));
+        }
+    }
+
+    pub(super) fn unpin(&mut self, job: JobId, time_ms: u64) {
+        self.uploads.cache.finish(job, time_ms);
+        self.uploads.note_change();
+        let known = self.state.jobs.get(&job).filter(|it| it.claim != Claim::GivenUp);
+        if !known.is_some_and(|it| self.state.is_live(it.grant)) {
+            self.uploads.cache.remove(job);
+        }
+    }
+
+    pub(super) fn advance_uploads(&mut self) -> Result {
+        self.schedule_uploads();
+        let Changes { unpinned, evicted } = self.uploads.cache.poll();
+        self.effects.extend(unpinned.into_iter().map(Call::Park).map(Effect::Blobs));
+        // The disk's room is freed at once, since no commit may be had while a task needs it.
+        self.effects.extend(evicted.iter().copied().map(Call::Evict).map(Effect::Blobs));
+        if evicted.is_empty() { Ok(()) } else { self.drop_strays(&evicted) }
+    }
+
+    /// A pool's take none of its disk, unless it has only one mirror.
+    fn room_for_inputs(&self, left: Room) -> Room {
+        let is_passing = self.pool.is_some() && self.journal.mirrors().count() > 1;
+        Room { disk: if is_passing { u64::MAX / 2 } else { left.disk }, ..left }
+    }
+
     /// Gives uploads the room that accepted jobs leave.
-    pub(super) fn schedule_uploads(&mut self) {
+    fn schedule_uploads(&mut self) {
         if !self.uploads.take_change() {
             return;
         }
         let left = self.room_left();
-        let mut left = self.space.left_for_uploads(left);
+        let mut left = self.room_for_inputs(self.space.left_for_uploads(left));
         let for_result = |task: &str| self.space.need(task, &self.config.tasks).least.room;
         // Accepted inputs cannot give way, so each of their jobs must be sure of its result's room.
         let mut next_start =
             self.scheduler.unstarted_tasks().map(for_result).fold(Room::default(), Room::max);
         let mut is_alone = true;
-        for (id, job) in self.scheduler.jobs_with_uploads() {
+        for (id, added) in self.uploads.cache.pinners() {
+            let Some(job) = self.scheduler.get(&id) else { continue };
             let promised = self.space.promise_to(&id).room;
-            left = left - (behind_inputs(for_result(job.task()), unpacked(job).disk) - promised);
+            left = left - (behind_inputs(for_result(job.task()), added) - promised);
             // The mirrors say what is left with each commit, and their last word may predate it.
             if self.state.jobs[&id].first_seq > self.journal.committed() {
-                left = left - Room { disk: 0, mirrors: unpacked(job).disk };
+                left = left - Room { disk: 0, mirrors: added };
             }
             next_start =
                 next_start.max(if job.is_queued() { unpacked(job) } else { Room::default() });
@@ -122,6 +176,9 @@ impl<D: Disk> Worker<D> {
         let jobs_lack_mirrors =
             self.space.are_mirrors_full() || self.space.is_short_on(Storage::Mirrors);
         let spare = Spare { left, next_start, is_alone, jobs_lack_mirrors };
-        self.uploads.schedule(spare, for_result, &mut self.effects);
+        let time_ms = self.state.clock.time_ms();
+        for (job, caller) in self.uploads.schedule(spare, for_result, time_ms, &mut self.effects) {
+            self.sessions.send(caller.session, WorkerMessage::Lacking(job, Vec::new()));
+        }
     }
 }

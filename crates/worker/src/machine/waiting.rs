@@ -25,7 +25,7 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Likewise, if `lent` were not promised.
-    fn room_left_with(&mut self, lent: Room) -> Room {
+    pub(super) fn room_left_with(&mut self, lent: Room) -> Room {
         let disk = self.journal.capacity().unwrap_or_default();
         let mirrors = if self.space.are_mirrors_full() { 0 } else { self.journal.blob_room() };
         self.space.left_for_starts(disk.size, Room { disk: disk.free, mirrors } + lent)
@@ -38,9 +38,13 @@ impl<D: Disk> Worker<D> {
             let room = active.promise.room.max(self.space.small_result(active.task()));
             Promise { room, ..active.promise }
         };
-        // Sealing gives the source's blocks back as it goes.
-        let storing = |mirrors| Promise { room: Room { disk: mirrors / 16, mirrors }, caution: 0 };
+        // Sealing gives the source's blocks back as it goes, or its segments take turns.
+        let storing = |mirrors| Promise {
+            room: Room { disk: self.disk_for_segments(job).max(mirrors / 16), mirrors },
+            caution: 0,
+        };
         match stage {
+            _ if self.pool.is_some() => Promise::default(),
             Stage::Queued | Stage::Awaiting if active.has_sources() => {
                 Promise { room: self.sources.promise(&job), caution: 0 }
             }
@@ -49,9 +53,14 @@ impl<D: Disk> Worker<D> {
                 room: result().room + self.inputs_room(job) + inline_inputs(active),
                 ..result()
             },
-            Stage::Starting(_) | Stage::Launched => result(),
+            Stage::Starting(_) | Stage::Launched => {
+                Promise { room: result().room - self.outflows.on_mirrors(job), ..active.promise }
+            }
             Stage::Packing(_) => storing(self.space.promise_to(&job).room.mirrors),
-            Stage::Exited(outcome) => storing(sealed(blob_len(outcome.output.as_ref()))),
+            Stage::Exited(outcome) => {
+                let all = sealed(outcome.output.as_ref().map_or(0, Payload::stored_bytes));
+                storing(all.saturating_sub(self.outflows.on_mirrors(job).mirrors))
+            }
         }
     }
 
@@ -78,7 +87,7 @@ impl<D: Disk> Worker<D> {
         }
         let Need { mut ample, mut least } = self.space.need(name, &self.config.tasks);
         // Its inputs hold room that a result is waiting for, and its own result can wait here too.
-        if self.space.are_mirrors_full() && self.scheduler[&job].upload.is_some() {
+        if self.space.are_mirrors_full() && self.uploads.cache.is_pinned(job) {
             (ample.room.mirrors, least.room.mirrors) = (0, 0);
         }
         let inputs = self.inputs_room(job);
@@ -98,10 +107,8 @@ impl<D: Disk> Worker<D> {
                 && self.space.promised().mirrors == 0
                 && !self.space.are_mirrors_full()
             {
-                let held = self
-                    .scheduler
-                    .jobs_with_uploads()
-                    .map(|(_, it)| blob_len(it.inputs.as_deref()));
+                let pinners = self.uploads.cache.pinners();
+                let held = pinners.filter(|it| self.scheduler.get(&it.0).is_some()).map(|it| it.1);
                 lent.mirrors = self.journal.overdraft_room().min(held.sum());
             }
             let measured = left.take().filter(|_| lent == Room::default());
@@ -196,10 +203,14 @@ impl<D: Disk> Worker<D> {
     /// Nothing announces that room has come back.
     pub(super) fn recheck_room(&mut self) {
         self.recheck_applied();
-        if self.space.is_short_on(Storage::Disk) {
-            self.uploads.give_way(&mut self.effects);
-        } else if self.uploads.has_parked() && self.is_disk_tight() {
-            self.uploads.drop_parked(&mut self.effects);
+        let is_short =
+            [Storage::Disk, Storage::Mirrors].iter().any(|&it| self.space.is_short_on(it));
+        // A pool that has restarted cannot tell how much room its broken uploads hold.
+        let is_short = is_short || self.pool.is_some() && self.uploads.first_reason().is_some();
+        if self.uploads.cache.has_idle()
+            && (is_short || self.space.are_mirrors_full() || self.is_disk_tight())
+        {
+            self.uploads.give_way();
         }
         self.space.input_bytes.retain(|job, _| self.scheduler.get(job).is_some());
         let first = self.gate().first_obstacle();
@@ -247,7 +258,9 @@ impl<D: Disk> Worker<D> {
 
 /// What a job's uploaded inputs take as files.
 pub fn unpacked(active: &Active) -> Room {
-    Room::on_disk(sealed(blob_len(active.inputs.as_deref())))
+    Room::on_disk(sealed(
+        active.inputs.as_deref().filter(|it| !it.is_inline()).map_or(0, Payload::size),
+    ))
 }
 
 fn inline_inputs(active: &Active) -> Room {
@@ -255,9 +268,5 @@ fn inline_inputs(active: &Active) -> Room {
 }
 
 fn inline_room(inputs: Option<&Payload>) -> Room {
-    Room::on_disk(inputs.filter(|it| it.blob().is_none()).map_or(0, Payload::size))
-}
-
-fn blob_len(payload: Option<&Payload>) -> u64 {
-    payload.and_then(Payload::blob).map_or(0, |blob| blob.len)
+    Room::on_disk(inputs.filter(|it| it.is_inline()).map_or(0, Payload::size))
 }

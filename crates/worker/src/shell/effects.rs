@@ -1,7 +1,7 @@
 //! Hands the state machine's effects to the runner, the blob store and the administrator.
 
 use super::Shell;
-use crate::blobs::{Call, Unpack};
+use crate::blobs::{Call, Unpack, saved_tables};
 use crate::machine::Effect;
 use anyhow::Result;
 use sealrun_protocol::limits::BATCH_BYTES;
@@ -48,6 +48,8 @@ impl Shell {
                 worker.handle_log(session, (job, stream, offset), bytes);
             }
             Effect::Pack { job, folder, op } => outputs.perform(job, folder, op),
+            Effect::Segments(job, op) => outputs.work_on_segments(job, worker.sealer(job), op),
+            Effect::CloseSegments(job) => outputs.close_segments(job),
             Effect::Measure(jobs) => outputs.measure(jobs),
             Effect::Discard(proof) => outputs.discard(proof),
             Effect::Rescue(job) => outputs.rescue_later(job),
@@ -60,7 +62,8 @@ impl Shell {
             Effect::Forget(blob) => store.call(Call::Forget(blob)),
             Effect::Blobs(call) => store.call(call),
             Effect::RestoreStrays(live) => outputs.restore_strays(&live)?,
-            Effect::Sweep { blobs } => {
+            Effect::Sweep { mut blobs } => {
+                blobs.extend(worker.handle_tables(saved_tables(store.shelf())));
                 store.call(Call::Sweep(blobs));
                 for job in worker.handle_leftovers(launcher.leftovers())? {
                     outputs.rescue_now(job);

@@ -2,12 +2,15 @@
 
 use super::Event;
 use crate::{
-    blobs::{BlobStore, Call, JobOutput, Survey, Trust, opened_blobs},
+    blobs::{
+        BlobStore, Call, JobOutput, JobSegments, RealFiles, SegmentOp, Survey, Trust, opened_blobs,
+        remove_tables,
+    },
     kept,
     machine::{DiskOp, Disposable, OutputDisk},
 };
 use anyhow::Context;
-use sealrun_archive::Inline;
+use sealrun_archive::{Inline, LiveFolder};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
     job::{Blob, Payload},
@@ -16,6 +19,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{Output, Runner};
 use sealrun_storage::{on_disk, on_thread};
+use sealrun_transfer::segment::Sealer;
 use std::{
     collections::{HashMap, HashSet},
     io, mem,
@@ -36,9 +40,11 @@ const SWEEP_AT_ONCE: usize = 64;
 pub(super) struct Outputs {
     folders: Folders,
     open: HashMap<JobId, Arc<JobOutput>>,
+    segments: HashMap<JobId, Arc<JobSegments>>,
     /// The committed blobs to which an earlier run gave its folders' blocks.
     inherited: Vec<(JobId, Blob)>,
-    permits: [Arc<Semaphore>; 2],
+    /// For small results, large ones, and running tasks.
+    permits: [Arc<Semaphore>; 3],
     events: mpsc::UnboundedSender<Event>,
     /// It holds one item for each folder that is still on disk.
     to_sweep: mpsc::UnboundedSender<Sweep>,
@@ -56,6 +62,7 @@ struct Folders {
 enum Sweep {
     Discard(Disposable, Option<Arc<JobOutput>>),
     Rescue(JobId),
+    Tables(JobId, Option<Arc<JobSegments>>),
 }
 
 impl Outputs {
@@ -77,14 +84,17 @@ impl Outputs {
                         folders.runner.discard(proof.job());
                     }
                     Sweep::Rescue(job) => folders.rescue(job),
+                    // Freeing what is known of a million chunks takes a while too.
+                    Sweep::Tables(job, _segments) => remove_tables(folders.store.shelf(), job),
                 };
                 on_thread(move || batch.into_iter().for_each(sweep)).await;
             }
         });
-        let permits = [(); 2].map(|()| Semaphore::new(OPS_AT_ONCE).into());
+        let permits = [(); 3].map(|()| Semaphore::new(OPS_AT_ONCE).into());
         Self {
             folders,
             open: HashMap::new(),
+            segments: HashMap::new(),
             inherited: Vec::new(),
             permits,
             events,
@@ -98,11 +108,39 @@ impl Outputs {
             self.open.entry(job).or_insert_with(|| self.folders.output(job, folder).into());
         let (output, events) = (output.clone(), self.events.clone());
         let permits = self.permits[usize::from(output.is_large())].clone();
+        let segments = self.segments.get(&job).cloned();
         tokio::spawn(async move {
             let _permit = permits.acquire().await;
-            let work = move || drop(events.send(Event::Tried(job, op.perform(&*output).into())));
+            let work = move || {
+                segments.inspect(|it| it.forget_looks());
+                _ = events.send(Event::Tried(job, op.perform(&*output).into()));
+            };
             on_thread(work).await;
         });
+    }
+
+    pub fn work_on_segments(&mut self, job: JobId, sealer: Sealer, op: SegmentOp) {
+        let new = || JobSegments::new(self.folders.store.shelf().clone(), job, sealer).into();
+        let segments = self.segments.entry(job).or_insert_with(new).clone();
+        let surveyed = self.open.get(&job).and_then(|output| output.last_survey());
+        let permits = self.permits[if surveyed.is_some() { 1 } else { 2 }].clone();
+        let (runner, events) = (self.folders.runner.clone(), self.events.clone());
+        let work = move || {
+            let live = runner
+                .live_folders(job)
+                .and_then(|(out, logs)| LiveFolder::open(&out, &logs).ok())
+                .map(Arc::new);
+            let worked = segments.perform(op, &RealFiles { live, surveyed });
+            _ = events.send(Event::Worked(job, worked.into()));
+        };
+        tokio::spawn(async move {
+            let _permit = permits.acquire().await;
+            on_thread(work).await;
+        });
+    }
+
+    pub fn close_segments(&mut self, job: JobId) {
+        _ = self.to_sweep.send(Sweep::Tables(job, self.segments.remove(&job)));
     }
 
     /// Says nothing if the blob lacks that part so far.

@@ -43,19 +43,31 @@ pub(super) enum Stopping {
 /// The answer to a stop that waits, which the worker gives as it exits.
 #[derive(Serialize, Deserialize)]
 enum LastWord {
-    Mirrored {
-        is_recoverable: bool,
-        /// How many results nobody can collect, since its fleet has removed it.
-        #[serde(default)]
-        stranded: Option<usize>,
-    },
+    Mirrored(Proof),
     /// What the mirrors have not confirmed.
     Unproved(String),
 }
 
+#[derive(Serialize, Deserialize)]
+struct Proof {
+    /// Somebody can rebuild the worker from its mirrors.
+    is_recoverable: bool,
+    /// How many results nobody can collect, since its fleet has removed it.
+    #[serde(default)]
+    stranded: Option<usize>,
+    #[serde(default)]
+    owes_a_pool: bool,
+}
+
 /// Stops the worker in `dir`, and succeeds only if its folder can then be thrown away.
 pub async fn retire(dir: &Path) -> Result<()> {
-    let ((is_recoverable, stranded), folder) = (stop_with_proof(dir).await?, dir.display());
+    ensure!(
+        !super::pools::is_shared_host(dir),
+        "not stopped, since this worker keeps one of three copies of the coordinator's or a pool's \
+         journal. Name other hosts with `sealrun fleet coordinator A B C --wait 1h`, and repeat this"
+    );
+    let (Proof { is_recoverable, stranded, owes_a_pool }, folder) =
+        (stop_with_proof(dir).await?, dir.display());
     if let Some(count) = stranded {
         bail!(
             "stopped, but its fleet has removed it, so nobody can collect its uncollected results \
@@ -63,6 +75,11 @@ pub async fn retire(dir: &Path) -> Result<()> {
              `sealrun worker kept`, and repeat this"
         );
     }
+    ensure!(
+        !owes_a_pool,
+        "stopped, but a pool has not confirmed that it has the outcomes of the jobs that ran here. \
+         Keep {folder}, start the worker from it, and repeat this while the pool's host is running"
+    );
     ensure!(
         is_recoverable,
         "stopped, but nobody could rebuild the worker from its mirrors. Keep {folder}, start the \
@@ -139,8 +156,7 @@ async fn stop_process(dir: &Path, wait: bool) -> Result<(DirLock, Option<LastWor
     }
 }
 
-/// Returns whether somebody can rebuild the worker from its mirrors, and any stranded results' number.
-async fn stop_with_proof(dir: &Path) -> Result<(bool, Option<usize>)> {
+async fn stop_with_proof(dir: &Path) -> Result<Proof> {
     let (_, last_word) = stop_process(dir, true).await?;
     let mut unstored = Vec::new();
     for jobs in crate::kept::run_folders(dir)? {
@@ -157,8 +173,8 @@ async fn stop_with_proof(dir: &Path) -> Result<(bool, Option<usize>)> {
         dir.display()
     );
     let why = match last_word {
-        Some(LastWord::Mirrored { is_recoverable, stranded }) => {
-            return Ok((is_recoverable, stranded));
+        Some(LastWord::Mirrored(proof)) => {
+            return Ok(proof);
         }
         Some(LastWord::Unproved(what)) => format!("most of the mirrors have not confirmed {what}"),
         None => "the mirrors may lack results, and only a running worker can ask them".into(),
@@ -205,15 +221,26 @@ impl Shell {
             self.stopping = Some(Stopping::Committing(now.tick + LAST_COMMIT_WAIT));
         }
         let Some(Stopping::Committing(give_up_at)) = self.stopping else { return false };
-        self.worker.is_all_committed() || now.tick >= give_up_at
+        // A pool may not have polled since this worker started.
+        let is_heard = || self.waiting_stops.is_empty() || !self.worker.owes_a_pool();
+        self.worker.is_all_committed() && self.worker.has_taken_leave() && is_heard()
+            || now.tick >= give_up_at
     }
 
     /// Answers the stops that wait. No note is left, since it could be out of date when it is read.
     pub(super) async fn say_last_word(&mut self, connections: watch::Sender<()>) {
+        let tasks =
+            if self.waiting_stops.is_empty() { RunningTasks::Leave } else { RunningTasks::Await };
+        let pools = self.pools.stop(tasks).await;
         let word = match self.worker.stop_verdict() {
+            Ok(()) if pools.is_err() => LastWord::Unproved("the journals of its pools".into()),
             Ok(()) => {
                 let status = self.worker.status();
-                LastWord::Mirrored { is_recoverable: status.recoverable, stranded: status.stranded }
+                LastWord::Mirrored(Proof {
+                    is_recoverable: status.recoverable,
+                    stranded: status.stranded,
+                    owes_a_pool: self.worker.owes_a_pool(),
+                })
             }
             Err(what) => LastWord::Unproved(what.to_string()),
         };

@@ -2,11 +2,13 @@
 //!
 //! Only an index is in memory. Requests and statements are read from the entry that it names.
 
+pub mod cancel_sets;
 pub mod claims;
 pub mod clock;
 pub mod filings;
 pub mod ledger;
 pub mod pauses;
+mod pools;
 pub mod record;
 pub mod rows;
 mod sharing;
@@ -51,6 +53,7 @@ pub struct State {
     pub held_keys: BTreeSet<Hash>,
     /// See [`Record::Extends`].
     pub extensions: BTreeMap<(JobId, JobId), String>,
+    pub cancel_sets: cancel_sets::CancelSets,
     /// The last entry that gave up a result or forgot a key.
     pub last_deletion: u64,
     pub pauses: pauses::Pauses,
@@ -69,18 +72,23 @@ pub struct State {
     pub accepted_in: BTreeSet<(u64, Option<GrantId>)>,
     pub fleet: crate::fleet::Saved,
     pub claims: claims::Saved,
+    pub pools: pools::Saved,
     /// Of each fleet's coordinator, if this worker has hosted it.
     pub books: BTreeMap<Address, crate::coordinator::Book>,
     /// The jobs that are past retention, and stay only because nobody has collected them.
     pub overdue: HashSet<JobId>,
     /// The blobs of signed outcomes.
-    pub blobs: BTreeMap<JobId, BlobId>,
+    pub blobs: BTreeMap<JobId, Vec<BlobId>>,
     /// The entry with the newest record of each thing that is neither a job nor a key.
     pub homes: HashMap<Subject, u64>,
     /// The unfinished jobs that were released, each with the grant that did it.
     releases: BTreeMap<JobId, GrantId>,
     /// Of unfinished jobs, for each source on another worker, in order.
     pub permits: BTreeMap<JobId, Vec<Permit>>,
+    /// See [`Record::Followed`]. Once a job is dropped, its spent key has the mark.
+    pub followed: BTreeSet<JobId>,
+    /// Likewise for [`Record::Moved`].
+    pub moves: BTreeMap<JobId, u32>,
     by_name: BTreeMap<String, GrantId>,
     by_address: HashMap<Address, GrantId>,
     names: HashMap<NameId, String>,
@@ -95,6 +103,8 @@ pub struct Job {
     pub phase: Phase,
     /// For whom it spent its key when it was accepted.
     pub key_scope: Option<KeyScope>,
+    /// It took that key over from another job.
+    pub has_replaced: bool,
     pub claim: Claim,
     /// The entry with its `Accepted` or `Settled` record.
     pub first_seq: u64,
@@ -126,6 +136,8 @@ pub enum Subject {
     HeldKey(Hash),
     Extension(JobId, JobId),
     Permits(JobId),
+    Followed(JobId),
+    Moves(JobId),
     MailboxKey(Address),
     Listed,
     Fleet(crate::fleet::Subject),
@@ -145,6 +157,7 @@ pub enum Subject {
     Dropped(JobId),
     FarCancels(Hash),
     Forgot,
+    MemberTasks(Address),
 }
 
 impl State {
@@ -157,7 +170,10 @@ impl State {
         if record.is_deletion() && seq != UNWRITTEN {
             self.last_deletion = self.last_deletion.max(seq);
         }
+        self.cancel_sets.apply(record, seq);
+        self.pools.apply(record);
         match record {
+            Record::CancelSet(_) | Record::MemberTasks(..) => {}
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
             Record::Clock(reading) => self.clock.apply(*reading),
             Record::Settings(record::Settings { text, revision }) => {
@@ -167,6 +183,8 @@ impl State {
             Record::Owner(owner) => self.owner = Some(owner.clone()),
             Record::Grant(grant) => self.apply_grant(grant),
             Record::Permits(job, permits) => drop(self.permits.insert(*job, permits.clone())),
+            Record::Followed(job) => drop(self.followed.insert(*job)),
+            Record::Moved(job, moves) => drop(self.moves.insert(*job, *moves)),
             Record::Released(job, grant) => drop(self.releases.insert(*job, *grant)),
             Record::Held(job, Some(why)) => drop(self.held.insert(*job, *why)),
             Record::Held(job, None) => self.end_hold(*job),
@@ -207,7 +225,7 @@ impl State {
             Record::Pauses(pauses) => self.pauses = pauses.clone(),
             Record::Accepted(accepted) => {
                 let scope = accepted.scope.or(accepted.key.map(|_| KeyScope::User));
-                self.begin(accepted.head, Phase::Accepted, scope, seq);
+                self.begin(accepted.head, Phase::Accepted, scope, accepted.replaced.is_some(), seq);
                 if seq != UNWRITTEN {
                     self.accepted_in.insert((seq, Some(accepted.head.grant)));
                     self.accepted_in.extend(accepted.readers.as_ref().map(|_| (seq, None)));
@@ -221,19 +239,19 @@ impl State {
                     self.keys.file_under(key, accepted.unpadded());
                 }
             }
-            Record::Settled(head, _) => self.begin(*head, Phase::Settled, None, seq),
+            Record::Settled(head, _) => self.begin(*head, Phase::Settled, None, false, seq),
             Record::Started { job, ahead, .. } => {
                 self.step(job, Phase::Started { ahead: *ahead }, seq)
             }
             Record::Requeued(job) => self.step(job, Phase::Accepted, seq),
             Record::Stored(stored) => self.end(stored.job, seq),
             Record::Exited(job, _) => self.step(job, Phase::Exited, seq),
-            Record::Ended(job, _, blob) => {
+            Record::Ended(job, _, blobs) => {
                 self.end(*job, seq);
-                if let Some(blob) = blob
+                if !blobs.is_empty()
                     && self.jobs.get(job).is_some_and(|job| job.claim != Claim::GivenUp)
                 {
-                    self.blobs.insert(*job, *blob);
+                    self.blobs.insert(*job, blobs.clone());
                 }
             }
             Record::Mailbox(note) => self.filings.apply(note),
@@ -299,6 +317,8 @@ impl State {
                 Some(Record::Coordinator(fleet, self.books.get(&fleet)?.current(subject)?))
             }
             Subject::Permits(job) => Some(Record::Permits(job, self.permits.get(&job)?.clone())),
+            Subject::Followed(job) => self.jobs.get(&job).map(|_| Record::Followed(job)),
+            Subject::Moves(job) => Some(Record::Moved(job, *self.moves.get(&job)?)),
             Subject::Release(job) => Some(Record::Released(job, *self.releases.get(&job)?)),
             Subject::Hold(job) => Some(Record::Held(job, Some(*self.held.get(&job)?))),
             Subject::HeldKey(key) => {
@@ -323,6 +343,9 @@ impl State {
                 Some(Record::FarCancels(user, *self.far_cancels.get(&user)?))
             }
             Subject::Dropped(job) => Some(Record::Dropped(job, *self.dropped.get(&job)?)),
+            Subject::MemberTasks(member) => {
+                Some(Record::MemberTasks(member, self.pools.tasks.get(&member)?.clone()))
+            }
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
@@ -334,6 +357,10 @@ impl State {
 
     pub fn grant_named(&self, name: &str) -> Option<&Grant> {
         self.grants.get(self.by_name.get(name)?)
+    }
+
+    pub fn is_live(&self, grant: GrantId) -> bool {
+        self.grants.get(&grant).is_some_and(|it| it.live)
     }
 
     pub fn live_grants(&self) -> impl Iterator<Item = &Grant> {
@@ -401,12 +428,20 @@ impl State {
         deadline_ms <= self.clock.time_ms()
     }
 
-    fn begin(&mut self, head: Head, phase: Phase, key_scope: Option<KeyScope>, seq: u64) {
-        let claim = Claim::initial(key_scope);
+    fn begin(
+        &mut self,
+        head: Head,
+        phase: Phase,
+        key_scope: Option<KeyScope>,
+        has_replaced: bool,
+        seq: u64,
+    ) {
+        let claim = Claim::initial(key_scope, self.pools.is_child(&head.job));
         let new = Job {
             grant: head.grant,
             phase,
             key_scope,
+            has_replaced,
             claim,
             first_seq: seq,
             last_seq: seq,
@@ -538,12 +573,15 @@ impl Subject {
                 Some(Self::LeftCancel(*job))
             }
             Record::Coordinator(fleet, it) => Some(Self::Coordinator(*fleet, it.subject()?)),
+            Record::Followed(job) => Some(Self::Followed(*job)),
+            Record::Moved(job, _) => Some(Self::Moves(*job)),
             Record::Permits(job, _) => Some(Self::Permits(*job)),
             Record::Released(job, _) => Some(Self::Release(*job)),
             Record::Held(job, Some(_)) => Some(Self::Hold(*job)),
             Record::HeldKey(key, true) => Some(Self::HeldKey(*key)),
             Record::Extends(job, first, _) => Some(Self::Extension(*job, *first)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
+            Record::MemberTasks(member, _) => Some(Self::MemberTasks(*member)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),
             Record::OnceKeyed(..) => Some(Self::OnceKeyed),

@@ -3,10 +3,11 @@
 use super::{filings::Note, ledger::KeyId, pauses::Pauses};
 use minicbor::{Decode, Decoder, Encode, data::Type, decode};
 use sealrun_protocol::{
-    Address, BlobId, GrantId, Hash, JobId, Reader, Secret, codec,
+    Address, BlobId, GrantId, Hash, JobId, KeyProof, Reader, Secret, codec,
     coordinator::Family,
-    job::{Action, KeyScope, Outcome, Request, Span, Statement, Summary, Verdict},
+    job::{Action, KeyScope, Outcome, Replaces, Request, Span, Statement, Summary, Verdict},
     job_key,
+    pool::{Child, Definition},
     signed::Signed,
     source::Permit,
 };
@@ -52,6 +53,12 @@ pub enum Record {
         /// The digests of the outcomes that its inputs came from.
         #[n(6)]
         sources: Option<Vec<Hash>>,
+        /// In a pool: what is sent to a member.
+        #[n(7)]
+        child: Option<Box<Child>>,
+        /// What it was given, if its task has `needs`.
+        #[n(8)]
+        share: Option<Box<crate::resources::Share>>,
     },
     /// Takes back a start, on the word of its supervisor that it is unused and can never be used.
     #[n(8)]
@@ -59,9 +66,9 @@ pub enum Record {
     /// How the task ended, and the blob that its output makes once that is known. The last counts.
     #[n(9)]
     Exited(#[n(0)] JobId, #[n(1)] Outcome),
-    /// The signed outcome, and the blob that it names.
+    /// The signed outcome, and the blobs that it names.
     #[n(10)]
-    Ended(#[n(0)] JobId, #[n(1)] Signed, #[n(2)] Option<BlobId>),
+    Ended(#[n(0)] JobId, #[n(1)] Signed, #[cbor(n(2), default, with = "blob_ids")] Vec<BlobId>),
     /// A request answered for good without being accepted: refused, an alias or a conflict.
     #[n(11)]
     Settled(#[n(0)] Head, #[n(1)] Signed),
@@ -106,6 +113,8 @@ pub enum Record {
     /// Why a job that could not be ended at once was cancelled.
     #[n(35)]
     Cancelled(#[n(0)] JobId, #[n(1)] String),
+    #[n(44)]
+    CancelSet(#[n(0)] super::cancel_sets::Record),
     /// By how many milliseconds worker time is ahead of each mirror's clock.
     #[n(36)]
     Leads(#[n(0)] BTreeMap<Address, i64>),
@@ -133,6 +142,15 @@ pub enum Record {
     /// They replace those of the job's request, which an earlier key of its user signed.
     #[n(55)]
     Permits(#[n(0)] JobId, #[n(1)] Vec<Permit>),
+    /// A request to replace this job was given the job itself, so it is now replaced only by its ID.
+    #[n(70)]
+    Followed(#[n(0)] JobId),
+    /// The job never started, and its key has left for another worker so many times.
+    #[n(71)]
+    Moved(#[n(0)] JobId, #[n(1)] u32),
+    /// In a pool: the tasks that a member last offered.
+    #[n(47)]
+    MemberTasks(#[n(0)] Address, #[n(1)] Vec<Definition>),
     #[n(19)]
     Stored(#[n(0)] Stored),
     #[n(20)]
@@ -144,6 +162,31 @@ pub enum Record {
     /// Of the coordinator of this fleet.
     #[n(51)]
     Coordinator(#[n(0)] Address, #[n(1)] crate::coordinator::Record),
+}
+
+/// One ID or none is written as an option, which is all that releases up to 0.4.0 had.
+mod blob_ids {
+    use super::{BlobId, Decoder, Type};
+    use minicbor::{
+        Encoder,
+        decode::Error as DecodeError,
+        encode::{Error, Write},
+    };
+
+    pub fn encode<C, W: Write>(
+        ids: &[BlobId],
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), Error<W::Error>> {
+        if ids.len() > 1 { to.encode(ids)?.ok() } else { to.encode(ids.first())?.ok() }
+    }
+
+    pub fn decode<C>(from: &mut Decoder<'_>, _: &mut C) -> Result<Vec<BlobId>, DecodeError> {
+        match from.datatype()? {
+            Type::Array => from.decode(),
+            _ => from.decode::<Option<BlobId>>().map(Vec::from_iter),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
@@ -299,6 +342,15 @@ pub struct Accepted {
     /// The entry that compaction first carried it from.
     #[n(7)]
     pub first_in: Option<u64>,
+    /// The last jobs that had its key, oldest first, if it replaces one.
+    #[n(8)]
+    pub replaced: Option<Vec<JobId>>,
+    /// In a pool, whose members check the request again.
+    #[n(10)]
+    pub signer: Option<Box<KeyProof>>,
+    /// On a pool's member. The request is then the one that the pool was sent.
+    #[n(11)]
+    pub child: Option<Box<Child>>,
 }
 
 /// Stands for a [`Record::Ended`] whose outcome has its result inside, and is kept beside the entry.
@@ -369,6 +421,13 @@ pub struct SpentKey {
     /// See [`Accepted::unpadded`].
     #[n(10)]
     pub unpadded: Option<Family>,
+    #[n(11)]
+    pub replaced: Option<Vec<JobId>>,
+    /// See [`Record::Moved`].
+    #[n(12)]
+    pub moves: Option<u32>,
+    #[n(13)]
+    pub replaces: Option<Replaces>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -389,7 +448,7 @@ pub enum Claim {
     /// Retention alone: the job has no key, or its result has been collected.
     #[n(0)]
     Lapsing,
-    /// A keyed job that nobody has collected.
+    /// A keyed job, or a pool's child, that nobody has collected.
     #[n(1)]
     Open,
     /// The same, past retention. Its records now move with the key ledger's.
@@ -466,7 +525,7 @@ impl Stored {
             summary,
             index: None,
             unmoved: None,
-            ran: ended.ran,
+            ran: ended.ran.as_deref().copied(),
             entry: 0,
             kept_bytes: 0,
         }))
@@ -474,8 +533,8 @@ impl Stored {
 }
 
 impl Claim {
-    pub fn initial(key_scope: Option<KeyScope>) -> Self {
-        if key_scope.is_some() { Self::Open } else { Self::Lapsing }
+    pub fn initial(key_scope: Option<KeyScope>, is_child: bool) -> Self {
+        if key_scope.is_some() || is_child { Self::Open } else { Self::Lapsing }
     }
 }
 

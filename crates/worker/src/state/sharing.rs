@@ -29,8 +29,16 @@ impl Sharing {
 }
 
 impl State {
+    /// The one job that has this short ID. Any other ID stays as it is.
+    pub fn whole_id(&self, id: JobId) -> JobId {
+        let mut named = self.jobs.range(id..).map(|it| *it.0).take_while(|&it| id.names(it));
+        named.next().filter(|_| named.next().is_none()).unwrap_or(id)
+    }
+
     pub fn may_read(&self, user: Address, job: &JobId) -> bool {
-        self.job_of(user, job).is_some() || self.is_shared_with(user, job)
+        self.job_of(user, job).is_some()
+            || self.is_shared_with(user, job)
+            || self.pools.is_child_of(user, job)
     }
 
     pub fn is_shared_with(&self, user: Address, job: &JobId) -> bool {

@@ -1,21 +1,26 @@
 //! Downloads that begin before the outcome is signed.
 
-use crate::world::{MIB, World, noise, until, within};
+use crate::world::{MIB, World, noise, package, until, within};
 use sealrun_archive::{self as archive, Error};
 use sealrun_client::transfers::Transfers;
 use sealrun_protocol::job::{Blob, Payload};
-use std::{convert::Infallible, fs, path::PathBuf};
+use std::{fs, path::PathBuf};
 use tokio::task::JoinHandle;
 
 const LEN: usize = 24 * MIB;
 
 /// Returns once the early download has written to the file, and the mirrors have sent `bytes`.
-async fn start(world: &World, blob: &Blob, bytes: usize) -> (Transfers, JoinHandle<Infallible>) {
+async fn start(world: &World, blob: &Blob, bytes: usize) -> (Transfers, JoinHandle<()>) {
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
     let (own, blob) = (client.clone(), blob.clone());
-    let task = tokio::spawn(async move { own.download_early(&blob, &sources, &got).await });
+    let task = tokio::spawn(async move {
+        let _ = own.download_early(vec![blob], &sources, &got, drop).await;
+        std::future::pending().await
+    });
     let is_written = || {
-        let partial = contents(world).first().and_then(|stage| fs::read(stage.join("2")).ok());
+        let partial = contents(world)
+            .first()
+            .and_then(|hidden| fs::read(fs::read_dir(hidden).ok()?.next()?.ok()?.path()).ok());
         partial.is_some_and(|file| file.iter().filter(|&&byte| byte != 0).count() > bytes * 9 / 10)
     };
     until(|| world.sent_by_mirrors() >= bytes && is_written()).await;
@@ -28,7 +33,7 @@ fn contents(world: &World) -> Vec<PathBuf> {
 }
 
 async fn finish(world: &World, client: &Transfers, blob: &Blob) -> Result<(), Error> {
-    within(client.download(blob, &world.sources(), &world.path("got"), |_| {})).await?;
+    within(client.download(&package(blob), &world.sources(), &world.path("got"), |_| {})).await?;
     assert_eq!(contents(world), [world.path("got/data")]);
     assert!(fs::read(world.path("got/data")).unwrap() == noise(LEN));
     archive::verify(&Payload::Blob(blob.clone()), &world.path("got")).map(drop)
@@ -62,7 +67,7 @@ async fn a_preview_that_comes_to_nothing_leaves_nothing() {
     let mut world = World::new();
     let blob = world.mirrored(LEN).await;
     let (client, _task) = start(&world, &blob, MIB).await;
-    client.discard_early(&blob).await;
+    client.discard_early(world.sources().job, &world.path("got")).await;
     assert!(contents(&world).is_empty());
 }
 
@@ -99,7 +104,9 @@ async fn a_head_start_under_another_key_or_path_does_not_hold_the_download_up() 
         let blob = world.mirrored(LEN).await;
         let (client, _task) = start(&world, &blob, MIB).await;
         let again = world.packed(LEN).await;
-        within(client.download(&again, &world.sources(), &world.path(path), |_| {})).await.unwrap();
+        within(client.download(&package(&again), &world.sources(), &world.path(path), |_| {}))
+            .await
+            .unwrap();
         assert_eq!(contents(&world), [world.path("got/data")]);
         archive::verify(&Payload::Blob(again), &world.path("got")).unwrap();
     }

@@ -1,22 +1,25 @@
 //! A store, mirrors and clients together, through faults of the network and the disks.
 
 mod early;
+mod inputs;
+mod limits;
 mod net;
 mod output;
 mod pushes;
 mod readers;
+mod trees;
 mod world;
 
 use sealrun_archive::{self as archive, Error, Inline};
 use sealrun_mirror::blobs::Gate;
-use sealrun_protocol::job::{Blob, Part, Payload};
+use sealrun_protocol::job::{Part, Payload};
 use sealrun_worker::blobs::{
-    BlobEvent::{Full, Kept, Lost, Mirrored, Outgrown, Short, Strays, Unpacked},
+    BlobEvent::{Full, Kept, Lost, Mirrored, Short, Unpacked},
     Call, Unpack,
 };
 use sealrun_worker::machine::OutputDisk;
 use std::{fs, os::unix::fs::symlink};
-use world::{INPUTS, JOB, MIB, RESULT, World, noise, rot, until, within};
+use world::{JOB, MIB, RESULT, World, noise, package, rot, until, within};
 
 #[tokio::test]
 async fn a_result_crosses_the_uplink_once_and_arrives_whole() {
@@ -65,7 +68,8 @@ async fn many_files_and_streams_arrive_and_what_cannot_be_packed_is_named() {
     assert!(note.contains("outside the result: \"link\"") && note.contains("\"fifo\""), "{note}");
 
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
-    let summary = within(client.summary(blob, None, &sources, 64 << 10)).await.unwrap();
+    let summary =
+        within(client.summary(&package(blob), &[None, None], &sources, 64 << 10)).await.unwrap();
     assert_eq!((summary.stdout, summary.stderr.unwrap()), (None, b"warning".to_vec()));
     let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
     let sink = |stream, _, bytes: &[u8]| {
@@ -73,18 +77,18 @@ async fn many_files_and_streams_arrive_and_what_cannot_be_packed_is_named() {
         Ok(())
     };
     let starts = [sealrun_client::transfers::Start::Offset(0); 2];
-    within(client.streams(blob, &sources, starts, sink)).await.unwrap();
+    within(client.streams(&package(blob), &sources, starts, sink)).await.unwrap();
     assert!(stdout == noise(5 * MIB) && stderr == b"warning");
     assert!(world.sent_by_mirrors() < 20 * MIB, "the large file was not fetched");
 
-    let saved = within(client.download(blob, &sources, &got, |_| {})).await.unwrap();
+    let saved = within(client.download(&package(blob), &sources, &got, |_| {})).await.unwrap();
     assert_eq!(saved.stdout, Some(got.join("stdout_")));
     assert_eq!(fs::read(got.join("stdout")).unwrap(), b"the task's own");
     assert!((0..1500).all(|n| fs::read(got.join(name(n))).unwrap() == noise(n)));
     assert_eq!(archive::verify(&payload, &got).unwrap(), summary.files);
 
     fs::write(got.join("a/notes"), "mine").unwrap();
-    let verify = |listing: &[u8]| archive::verify_listed(blob, listing, &got);
+    let verify = |listing: &[u8]| archive::verify_listed(&payload, listing, &got);
     assert_eq!(verify(&saved.listing).unwrap(), summary.files);
     fs::rename(got.join("z"), got.join("y")).unwrap();
     assert!(matches!(verify(&saved.listing), Err(Error::Differs(why)) if why.contains("\"z\"")));
@@ -115,8 +119,9 @@ async fn a_download_resumes_and_does_not_trust_its_partial_files() {
     world.net.state().data_allowance = Some(30 * MIB);
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
     let (tell, mut progress) = tokio::sync::watch::channel(0);
+    let result = package(&blob);
     tokio::select! {
-        _ = client.download(&blob, &sources, &got, |p| { tell.send_replace(p.done); }) => panic!("it cannot finish"),
+        _ = client.download(&result, &sources, &got, |p| { tell.send_replace(p.done); }) => panic!("it cannot finish"),
         _ = within(progress.wait_for(|&done| done >= 29 * MIB as u64)) => {}
     }
     let left: Vec<_> = fs::read_dir(&got).unwrap().map(|entry| entry.unwrap().path()).collect();
@@ -130,7 +135,7 @@ async fn a_download_resumes_and_does_not_trust_its_partial_files() {
     world.download(&blob, 40 * MIB).await;
     assert!(world.sent_by_mirrors() - sent < MIB, "a finished download is only checked");
     rot(&got.join("data"), 9 * MIB);
-    let again = within(client.download(&blob, &sources, &got, |_| {})).await;
+    let again = within(client.download(&package(&blob), &sources, &got, |_| {})).await;
     assert!(matches!(again, Err(Error::Exists(path)) if path == got.join("data")));
 }
 
@@ -143,13 +148,20 @@ async fn an_excerpt_spares_the_chunks_and_still_vouches_for_what_is_shown() {
         let blob = world.mirrored(5 * MIB).await;
         let mut excerpt = world.output().survey(u64::MAX).unwrap().unwrap().excerpt.unwrap();
         let (client, sources) = (world.client(), world.sources());
-        let summary = within(client.summary(&blob, Some(&excerpt), &sources, 64 << 10)).await;
+        let listed = sealrun_transfer::reading::Package::new(
+            Payload::Blob(blob.clone()),
+            Some(excerpt.listing.clone()),
+        )
+        .unwrap();
+        let summary = within(client.summary(&listed, &excerpt.streams, &sources, 64 << 10)).await;
         assert_eq!(world.sent_by_mirrors() >> 17, pieces);
-        let whole = within(client.summary(&blob, None, &sources, 64 << 10)).await;
+        let whole =
+            within(client.summary(&package(&blob), &[None, None], &sources, 64 << 10)).await;
         assert_eq!(summary.unwrap(), whole.unwrap());
         if let Some(Part::Hashed(_, hash)) = &mut excerpt.streams[0] {
             hash.0[0] ^= 1;
-            let forged = within(client.summary(&blob, Some(&excerpt), &sources, 64 << 10)).await;
+            let forged =
+                within(client.summary(&listed, &excerpt.streams, &sources, 64 << 10)).await;
             assert!(matches!(forged, Err(Error::Mismatch(0))));
         }
     }
@@ -220,7 +232,7 @@ async fn mirroring_resumes_after_every_party_restarts() {
     (1..3).for_each(|mirror| world.restart_mirror(mirror, false));
     world.net.state().addressed.clear();
     world.net.state().data_allowance = None;
-    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Keep(RESULT, vec![blob.clone()]));
     assert_eq!(world.event().await, Kept(RESULT));
     // A holder of that much is rightly replaced once its disk has stalled for so long.
     let may_replace = began.elapsed().as_secs() >= 15;
@@ -292,7 +304,7 @@ async fn a_copy_that_cannot_be_opened_is_made_again_in_a_new_file() {
     let original = fs::read(world.copy(None, &blob)).unwrap();
     make_unopenable(&world.copy(None, &blob));
     world.restart_store();
-    world.store.call(Call::Keep(sealrun_worker::blobs::Purpose::Retained, blob.clone()));
+    world.store.call(Call::Keep(sealrun_worker::blobs::Purpose::Retained, vec![blob.clone()]));
     until(|| fs::read(world.copy(None, &blob)).is_ok_and(|bytes| bytes == original)).await;
 }
 
@@ -318,14 +330,14 @@ async fn an_empty_disk_is_refilled_and_a_blob_that_is_nowhere_is_lost() {
     let blob = world.mirrored(6 * MIB).await;
     fs::remove_dir_all(world.path("store")).unwrap();
     world.restart_store();
-    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Keep(RESULT, vec![blob.clone()]));
     assert_eq!(world.event().await, Kept(RESULT));
     until(|| world.copy(None, &blob).exists()).await;
 
     fs::remove_dir_all(world.path("store")).unwrap();
     world.restart_store();
     (0..3).for_each(|mirror| world.restart_mirror(mirror, true));
-    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Keep(RESULT, vec![blob.clone()]));
     assert_eq!(world.event().await, Lost(RESULT));
 }
 
@@ -349,7 +361,7 @@ async fn a_download_of_what_every_source_lacks_fails() {
     until(|| [None, Some(0), Some(1), Some(2)].iter().all(|&at| !world.copy(at, &blob).exists()))
         .await;
     let (client, sources, got) = (world.client(), world.sources(), world.path("got"));
-    let result = within(client.download(&blob, &sources, &got, |_| {})).await;
+    let result = within(client.download(&package(&blob), &sources, &got, |_| {})).await;
     assert!(matches!(result, Err(Error::Nowhere)), "{result:?}");
 }
 
@@ -391,7 +403,7 @@ async fn a_disk_lost_just_after_a_move_is_refilled_from_the_former_mirrors() {
     fs::remove_dir_all(world.path("store")).unwrap();
     world.move_mirrors();
     world.restart_store();
-    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Keep(RESULT, vec![blob.clone()]));
     world.store.call(Call::Sweep([blob.id].into()));
     assert_eq!(world.event().await, Kept(RESULT));
     assert_eq!(world.event().await, Mirrored(world.sources().mirrors));
@@ -408,103 +420,4 @@ async fn a_mirror_that_was_rolled_back_is_refilled_unasked() {
     fs::remove_file(world.copy(Some(holder), &blob)).unwrap();
     world.restart_mirror(holder, false);
     until(|| world.holders(&blob).len() == 2).await;
-}
-
-fn spool(world: &World, len: usize) -> Blob {
-    fs::write(world.path("reads"), noise(len)).unwrap();
-    let inputs = archive::Inputs::scan([("reads".into(), world.path("reads"))].into()).unwrap();
-    sealrun_client::transfers::packing::pack(&inputs, &world.path("spool"))
-        .unwrap()
-        .blob()
-        .unwrap()
-        .clone()
-}
-
-#[tokio::test]
-async fn an_upload_resumes_after_both_sides_restart() {
-    let mut world = World::new();
-    let (blob, worker, file) =
-        (spool(&world, 40 * MIB), world.worker.address(), world.path("spool"));
-    world.net.state().frozen.extend((0..3).map(|mirror| world.mirror(mirror)));
-    world.net.state().data_allowance = Some(30 * MIB);
-    world.store.call(Call::Expect(JOB, blob.clone()));
-    let (first, partial) = (world.client(), world.copy(None, &blob).with_extension("part"));
-    tokio::select! {
-        _ = first.upload(&blob, &file, worker, |_| {}) => panic!("it cannot finish"),
-        () = until(|| fs::metadata(&partial).is_ok_and(|m| m.len() > 30 * MIB as u64)) => {}
-    }
-    world.restart_store();
-    {
-        let mut net = world.net.state();
-        (net.data_allowance, net.harm_percent, net.frozen) = (None, 1, [].into());
-    }
-    world.store.call(Call::Expect(JOB, blob.clone()));
-    within(world.client().upload(&blob, &file, worker, |_| {})).await.unwrap();
-    assert_eq!(world.event().await, Kept(INPUTS));
-    assert!(world.sent(None) < 56 * MIB, "{}", world.sent(None));
-    let (payload, dest) = (Payload::Blob(blob.clone()), world.path("inputs"));
-    world.store.call(Call::Unpack(Unpack {
-        job: JOB,
-        payload,
-        pick: None,
-        dest,
-        room: 40 << 20,
-        owed: 0,
-    }));
-    // The folder takes a block too.
-    assert_eq!(world.event().await, Outgrown(JOB, (40 << 20) + 4096));
-    assert!(!world.path("inputs").exists());
-    world.store.call(Call::Unpack(Unpack {
-        pick: None,
-        room: u64::MAX,
-        owed: 0,
-        job: JOB,
-        payload: Payload::Blob(blob),
-        dest: world.path("inputs"),
-    }));
-    assert_eq!(world.event().await, Unpacked { job: JOB, result: Ok(()) });
-    assert!(fs::read(world.path("inputs/reads/reads")).unwrap() == noise(40 * MIB));
-}
-
-#[tokio::test]
-async fn the_mirrors_keep_a_parked_upload_until_it_is_dropped_as_a_stray() {
-    let mut world = World::new();
-    let (blob, worker) = (spool(&world, MIB), world.worker.address());
-    world.store.call(Call::Expect(JOB, blob.clone()));
-    within(world.client().upload(&blob, &world.path("spool"), worker, |_| {})).await.unwrap();
-    assert_eq!(world.event().await, Kept(INPUTS));
-    world.store.call(Call::Park(blob.id));
-    // By the end of another blob, the mirrors have had every order about the first.
-    world.packed(8 * MIB).await;
-    let event = world.event().await;
-    while event != Kept(RESULT) && world.event().await != Kept(RESULT) {}
-    assert!(world.holders(&blob).len() >= 2, "they were dropped without a commit");
-    assert_eq!(event, Strays(vec![blob.id]));
-    world.store.call(Call::DropStrays(vec![blob.id]));
-    until(|| world.holders(&blob).is_empty()).await;
-    assert!(world.copy(None, &blob).exists());
-}
-
-#[tokio::test]
-async fn inputs_that_differ_from_the_request_are_not_kept() {
-    let mut world = World::new();
-    let (mut blob, worker, file) =
-        (spool(&world, 5 * MIB), world.worker.address(), world.path("spool"));
-    blob.chunks[1].0[0] ^= 1;
-    world.store.call(Call::Expect(JOB, blob.clone()));
-    let client = world.client();
-    tokio::select! {
-        _ = client.upload(&blob, &file, worker, |_| {}) => panic!("it was taken"),
-        event = world.event() => assert_eq!(event, Lost(INPUTS)),
-    }
-}
-
-#[tokio::test]
-async fn a_damaged_spool_is_reported() {
-    let world = World::new();
-    let (blob, worker, file) = (spool(&world, MIB), world.worker.address(), world.path("spool"));
-    rot(&file, MIB / 2);
-    world.store.call(Call::Expect(JOB, blob.clone()));
-    let result = within(world.client().upload(&blob, &file, worker, |_| {})).await;
-    assert!(matches!(result, Err(Error::Spool(_))));
 }

@@ -49,7 +49,7 @@ async fn sealing_gives_blocks_back_and_resumes_under_the_same_key() {
     output.release(0..6).unwrap();
     assert!(used_bytes(&world, "job/out/data") < MIB);
     world.store.call(Call::SetReaders(blob.id, vec![user().address()]));
-    world.store.call(Call::Keep(RESULT, blob.clone()));
+    world.store.call(Call::Keep(RESULT, vec![blob.clone()]));
     assert_eq!(world.event().await, BlobEvent::Kept(RESULT));
     world.download(&blob, LEN).await;
 }
@@ -122,7 +122,7 @@ async fn a_file_with_another_name_is_left_whole() {
     fs::hard_link(world.path("job/out/data"), world.path("original")).unwrap();
     assert!((0..6).all(|chunk| output.seal(chunk).unwrap()));
     output.release(0..6).unwrap();
-    output.prune(&blob).unwrap();
+    output.prune(Some(&blob)).unwrap();
     assert!(fs::read(world.path("job/out/data")).unwrap() == noise(LEN));
 }
 
@@ -142,7 +142,7 @@ async fn a_file_whose_names_are_all_in_the_result_gives_its_blocks_back_at_the_l
     assert!(used_bytes(&world, names[0]) < MIB);
     world.output().restore(&blob, Trust::Blob).unwrap();
     assert!(fs::read(world.path(names[0])).unwrap() == noise(8 * MIB));
-    world.output().prune(&blob).unwrap();
+    world.output().prune(Some(&blob)).unwrap();
     assert!(names.iter().all(|name| !world.path(name).exists()));
 }
 
@@ -150,12 +150,12 @@ async fn a_file_whose_names_are_all_in_the_result_gives_its_blocks_back_at_the_l
 async fn only_a_folder_that_gave_a_blob_its_blocks_is_pruned() {
     let world = World::new();
     let (output, blob) = begin(&world, 6);
-    output.prune(&blob).unwrap();
+    output.prune(Some(&blob)).unwrap();
     assert!(!world.path("job/out/data").exists());
     // As on a disk that got the blob from its mirrors, and has a folder of its own.
     output.close();
     fs::write(world.path("job/out/data"), vec![1; LEN]).unwrap();
-    output.prune(&blob).unwrap();
+    output.prune(Some(&blob)).unwrap();
     assert!(world.path("job/out/data").exists());
 }
 

@@ -29,7 +29,9 @@ async fn pushed(world: &mut World) -> (Blob, Vec<Delivery>) {
 async fn download(world: &World, client: Transfers, blob: &Blob, pushes: &[Delivery]) -> u64 {
     assert!(pushes.iter().all(|push| client.accept(push)));
     let (sources, got, mut received) = (world.sources(), world.path("got"), 0);
-    within(client.download(blob, &sources, &got, |now| received = now.received)).await.unwrap();
+    within(client.download(&package(blob), &sources, &got, |now| received = now.received))
+        .await
+        .unwrap();
     assert!(fs::read(got.join("data")).unwrap() == noise(LEN));
     received
 }

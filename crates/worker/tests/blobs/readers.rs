@@ -16,7 +16,7 @@ async fn a_replaced_reader_gets_nothing_even_after_the_mirrors_restart() {
     (0..3).for_each(|mirror| world.restart_mirror(mirror, false));
 
     let (client, sources, dir) = (world.client(), world.sources(), world.path("got"));
-    let denied = within(client.download(&blob, &sources, &dir, drop)).await;
+    let denied = within(client.download(&package(&blob), &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");
 
     world.store.call(Call::SetReaders(blob.id, vec![user().address()]));
@@ -30,9 +30,9 @@ async fn the_worker_serves_an_audiences_member_until_the_policy_leaves_them_out(
     let blob = world.mirrored(300_000).await;
     let (client, mut sources, dir) = (world.client(), world.sources(), world.path("denied"));
     sources.mirrors.clear();
-    within(client.download(&blob, &sources, &world.path("got"), drop)).await.unwrap();
+    within(client.download(&package(&blob), &sources, &world.path("got"), drop)).await.unwrap();
     world.store.call(Call::SetAccess(Default::default()));
-    let denied = within(client.download(&blob, &sources, &dir, drop)).await;
+    let denied = within(client.download(&package(&blob), &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");
 }
 
@@ -69,7 +69,7 @@ async fn mirrors_serve_the_last_of_many_readers_until_it_is_removed() {
     let is_removed = |mirror| others(mirror).is_ok_and(|it| it.len() == 254 * 32);
     until(|| world.holders(&blobs[0]).into_iter().all(is_removed)).await;
     let (client, sources, dir) = (world.client(), world.sources(), world.path("denied"));
-    let denied = within(client.download(&blobs[0], &sources, &dir, drop)).await;
+    let denied = within(client.download(&package(&blobs[0]), &sources, &dir, drop)).await;
     assert!(matches!(denied, Err(Error::Nowhere)), "{denied:?}");
 }
 

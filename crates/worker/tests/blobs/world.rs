@@ -6,10 +6,11 @@ use sealrun_client::transfers::{Sources, Transfers};
 use sealrun_mirror::blobs::{BlobServer, BlobServerConfig};
 use sealrun_protocol::{
     Address, Identity, JobId, Rng, Secret,
-    job::{Blob, Payload},
+    job::{Blob, Part, Payload},
     route::Route,
 };
 use sealrun_storage::on_thread;
+use sealrun_transfer::reading::Package;
 use sealrun_worker::{
     blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey, Trust},
     machine::OutputDisk,
@@ -174,6 +175,7 @@ impl World {
 
     pub fn sources(&self) -> Sources {
         Sources {
+            job: Default::default(),
             former_keys: Vec::new(),
             worker: self.worker.address(),
             mirrors: (0..3).map(|n| self.mirror(n)).collect(),
@@ -228,7 +230,7 @@ impl World {
         fs::create_dir_all(self.path("job/out")).unwrap();
         fs::write(self.path("job/out/data"), noise(len)).unwrap();
         let blob = self.pack().await.0.blob().unwrap().clone();
-        self.store.call(Call::Keep(RESULT, blob.clone()));
+        self.store.call(Call::Keep(RESULT, vec![blob.clone()]));
         blob
     }
 
@@ -244,7 +246,11 @@ impl World {
     pub async fn download(&self, blob: &Blob, len: usize) {
         let (dir, mut done) = (self.path("got"), 0);
         let (client, sources) = (self.client(), self.sources());
-        within(client.download(blob, &sources, &dir, |progress| done = progress.done))
+        let file =
+            archive::Entry { path: "data".into(), kind: archive::Kind::File, len: len as u64 };
+        let listing = archive::Manifest::new([0, 0], vec![file]).unwrap().head().into();
+        let result = Package::new(Payload::Blob(blob.clone()), Some(Part::Bytes(listing))).unwrap();
+        within(client.download(&result, &sources, &dir, |progress| done = progress.done))
             .await
             .unwrap();
         assert_eq!(done, blob.len);
@@ -319,4 +325,8 @@ fn start_store(
         event => drop(sender.send(event)),
     };
     (BlobStore::with_link(dir.join("store"), worker.clone(), connect, on_event).unwrap(), events)
+}
+
+pub fn package(blob: &Blob) -> Arc<Package> {
+    Package::new(Payload::Blob(blob.clone()), None).unwrap()
 }

@@ -192,6 +192,8 @@ impl Bench {
             plain_inputs: None,
             key_status: None,
             row: None,
+            priority: None,
+            replaces: None,
             readers: None,
             files: None,
         };

@@ -232,7 +232,7 @@ impl OutputDisk for Folder {
         Ok(true)
     }
 
-    fn prune(&self, _: &Blob) -> io::Result<()> {
+    fn prune(&self, _: Option<&Blob>) -> io::Result<()> {
         unreachable!("it is whole")
     }
 
@@ -253,7 +253,8 @@ pub fn serve_disk(bench: &mut Bench, folder: &Folder) {
 
 /// The last one that the blob store was told to keep.
 fn blob(bench: &Bench) -> Blob {
-    let kept = |it: &Effect| if let Effect::Keep(_, blob) = it { Some(blob.clone()) } else { None };
+    let kept =
+        |it: &Effect| if let Effect::Keep(_, blobs) = it { Some(blobs[0].clone()) } else { None };
     bench.effects.iter().rev().find_map(kept).unwrap()
 }
 

@@ -24,31 +24,32 @@ fn with_disk(megabytes: u64, more_tasks: &str) -> Bench {
     bench
 }
 
+fn blob(id: u8) -> BlobId {
+    sealrun_protocol::blob::id_of(&Secret([id; 32]))
+}
+
 fn with_inputs(bench: &mut Bench, id: u8, megabytes: u64) -> Signed {
     let len = megabytes * MB;
     let chunks = vec![Hash::default(); len.div_ceil(4 << 20) as usize];
-    let blob = Blob { id: BlobId([id; 16]), key: Secret([id; 32]), len, chunks };
-    bench.request(OWNER, "echo", |request| request.inputs = Some(Payload::Blob(blob)))
+    let inputs = Blob { id: blob(id), key: Secret([id; 32]), len, chunks };
+    bench.request(OWNER, "echo", |request| request.inputs = Some(Payload::Blob(inputs)))
 }
 
 /// Whether the blob store's last order about this upload was to run it, and for which job.
 fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
     let last = bench.effects.iter().rev().find_map(|effect| match effect {
-        Effect::Blobs(Call::Expect(job, blob)) if blob.id.0[0] == id => Some(Some(*job)),
-        Effect::Blobs(Call::Park(blob) | Call::Evict(blob)) | Effect::Forget(blob)
-            if blob.0[0] == id =>
-        {
-            Some(None)
-        }
+        Effect::Blobs(Call::Expect(job, _, blobs)) if blobs[0].id == blob(id) => Some(Some(*job)),
+        Effect::Blobs(Call::Park(it) | Call::Evict(it)) if *it == blob(id) => Some(None),
         _ => None,
     });
     last.flatten()
 }
 
 fn is_forgotten(bench: &Bench, id: u8) -> bool {
-    bench.effects.iter().any(|effect| {
-        matches!(effect, Effect::Forget(blob) | Effect::Blobs(Call::Evict(blob)) if blob.0[0] == id)
-    })
+    bench
+        .effects
+        .iter()
+        .any(|effect| matches!(effect, Effect::Blobs(Call::Evict(it)) if *it == blob(id)))
 }
 
 fn reason(bench: &mut Bench, message: ClientMessage) -> String {
@@ -220,7 +221,7 @@ fn an_upload_that_the_mirrors_turn_away_says_so() {
     let mut bench = with_disk(1000, "");
     let request = with_inputs(&mut bench, 1, 10);
     bench.submit(OWNER, &request);
-    bench.worker.handle_blob_event(BlobEvent::Refused(BlobId([1; 16])), bench.now).unwrap();
+    bench.worker.handle_blob_event(BlobEvent::Refused(blob(1)), bench.now).unwrap();
     bench.pass(Duration::from_secs(2));
     let why = reason(&mut bench, ClientMessage::Submit(request));
     assert!(why.starts_with("room on the worker's mirrors"), "{why}");
@@ -231,10 +232,7 @@ fn uploaded_bytes_outlive_their_request() {
     let mut bench = with_disk(1000, "");
     let request = with_inputs(&mut bench, 1, 100);
     let job = bench.submit(OWNER, &request);
-    bench
-        .worker
-        .handle_blob_event(BlobEvent::Received(BlobId([1; 16]), 50 * MB), bench.now)
-        .unwrap();
+    bench.worker.handle_blob_event(BlobEvent::Received(blob(1), 50 * MB), bench.now).unwrap();
     bench.now.wall_ms += 2 * HOUR.as_millis() as u64;
     bench.pass(Duration::from_secs(2));
     let Some(Verdict::Refused(Reason::Expired, advice)) = bench.verdict(job) else { panic!() };
@@ -371,7 +369,7 @@ fn no_job_starts_into_room_that_returning_blobs_need() {
 #[test]
 fn an_abandoned_upload_gives_way_to_a_running_job() {
     let mut bench = with_disk(1000, "");
-    tell(&mut bench, BlobEvent::Parked(BlobId([1; 16]), 100 * MB));
+    tell(&mut bench, BlobEvent::Parked(blob(1), 100 * MB));
     bench.start(OWNER, "echo");
     bench.pass(Duration::from_secs(90));
     assert!(!is_forgotten(&bench, 1));

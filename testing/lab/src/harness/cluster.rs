@@ -1,6 +1,7 @@
 //! Relay nodes, a proxy in front of each if faults are wanted, and workers, all on loopback.
 
 mod chores;
+mod pool;
 mod proxies;
 mod workers;
 
@@ -247,8 +248,13 @@ impl Cluster {
 
     /// Runs `sealrun ARGUMENTS --dir DIR` as the workers' owner, and returns what it prints.
     async fn command(&self, arguments: &[&str], dir: &Path) -> Result<Vec<u8>> {
+        let dir = dir.to_str().context("the folder's name is not UTF-8")?;
+        self.as_owner(&[arguments, &["--dir", dir]].concat()).await
+    }
+
+    async fn as_owner(&self, arguments: &[&str]) -> Result<Vec<u8>> {
         let mut command = self.programs.tied(&self.programs.sealrun, &[]);
-        command.args(arguments).arg("--dir").arg(dir).env("SEALRUN_HOME", self.owner_home());
+        command.args(arguments).env("SEALRUN_HOME", self.owner_home());
         let output = tokio::time::timeout(PATIENCE, command.output()).await;
         let output = output.with_context(|| format!("{arguments:?} hangs"))??;
         ensure!(
@@ -275,7 +281,7 @@ impl Cluster {
         self.dir.join("task")
     }
 
-    fn owner_home(&self) -> PathBuf {
+    pub fn owner_home(&self) -> PathBuf {
         self.dir.join("owner")
     }
 }

@@ -6,6 +6,7 @@ pub mod chores;
 pub mod disks;
 pub mod flood;
 pub mod object;
+pub mod pool;
 pub mod repair;
 pub mod replay;
 pub mod scale;

@@ -17,15 +17,18 @@ from . import (
     custody,
     fleet,
     homes,
+    host_storms,
     leaving,
     machine,
     mistakes,
     moves,
     pipelines,
+    queue_storms,
     readers,
     retention,
     room,
     rush,
+    storms,
     transfers,
     upkeep,
     weeks,
@@ -53,6 +56,9 @@ MODULES = [
 ]
 MODULES += [homes, machine, readers, retention, room, upkeep]
 SCENES: dict[str, Scene] = {scene.__name__: scene for module in MODULES for scene in module.SCENES}
+USUAL = list(SCENES)
+# These search at random, so they are played only when they are named.
+SCENES |= {scene.__name__: scene for module in (storms, host_storms, queue_storms) for scene in module.SCENES}
 AT_ONCE = 8
 
 

@@ -34,7 +34,8 @@ def tokens_and_quotas(rig: Rig) -> None:
     guest.run("no-token", "--wait=2s")
 
     second = rig.start_worker("w1")
-    first = user.run("over", f"bytes={32 * MIB}", "--wait=10s")
+    # However its segments are spread, two of the three mirrors reach the quota.
+    first = user.run("over", f"bytes={48 * MIB}", "--wait=10s")
     until("the quota to stop new work", lambda: bool(rig.workers["w0"].status()["waiting_for"]))
     held = user.run("held", "--wait=3s", task="needs-key")
     rig.expect(46, "at the storage quota a new job waits", held["code"] == 14, held)
@@ -45,7 +46,7 @@ def tokens_and_quotas(rig: Rig) -> None:
     job = user.run("held", task="needs-key")
     rig.expect_job(46, "a higher quota lets the job run", job, state="succeeded")
     said, data = rig.person(adds=["w0"]).fetch("w0/over")
-    rig.expect(46, "the result that passed the quota is whole", data and len(data) == 32 * MIB, (first, said))
+    rig.expect(46, "the result that passed the quota is whole", data and len(data) == 48 * MIB, (first, said))
     until("the second worker to get a place", second.is_mirrored)
 
     blocked = rig.person("u2", adds=["w0"])

@@ -16,9 +16,10 @@ impl Checker {
     pub fn owed_blobs(&self, now: Duration) -> Vec<Owed> {
         let owed = self.jobs.iter().filter(|(_, job)| job.is_owed(now));
         let describe = |(&id, job): (_, &super::Job)| {
-            let blob = job.outcome.as_ref()?.1.output.as_ref()?.blob()?.clone();
-            Some(Owed { job: id, user: job.request.user, blob })
+            let outputs = job.outcome.iter().flat_map(|(_, outcome)| &outcome.output);
+            let blobs = outputs.flat_map(|payload| payload.blobs());
+            Vec::from_iter(blobs.map(|blob| Owed { job: id, user: job.request.user, blob }))
         };
-        owed.filter_map(describe).collect()
+        owed.flat_map(describe).collect()
     }
 }

@@ -4,7 +4,7 @@ use super::{Checker, Job, Promise};
 use sealrun_protocol::{
     Hash, JobId,
     job::{Payload, State},
-    source::Source,
+    source::{self, Source},
 };
 use std::time::Duration;
 
@@ -14,13 +14,18 @@ const BLAMES_A_SOURCE: &str = "it cannot take files";
 impl Checker {
     /// The job's files from this source have been written, out of a result with this content.
     pub fn note_unpacked(&mut self, id: JobId, index: usize, content: Hash) {
-        self.jobs.entry(id).and_modify(|job| _ = job.unpacked.insert(index, content));
+        let parent = self.parent_of(id);
+        let Some(job) = self.jobs.get_mut(&parent) else { return };
+        // A member takes a job's large inputs as its first source.
+        let inputs = job.request.inputs.as_ref().filter(|it| parent != id && !it.is_inline());
+        let index = index.checked_sub(usize::from(inputs.is_some()));
+        job.unpacked.extend(index.map(|index| (index, content)));
     }
 
     pub(super) fn check_spawn_with_sources(&mut self, id: JobId) {
         let job = &self.jobs[&id];
         let is_fed = |(index, source): (usize, &Source)| {
-            let made = self.jobs[&source.job].exit.filter(|(code, _)| *code == 0);
+            let made = self.job_of(source).exit.filter(|(code, _)| *code == 0);
             made.is_some_and(|(_, content)| job.unpacked.get(&index) == Some(&content))
         };
         if !job.request.sources.iter().flatten().enumerate().all(is_fed) {
@@ -41,6 +46,11 @@ impl Checker {
         }
     }
 
+    fn job_of(&self, source: &Source) -> &Job {
+        let found = self.jobs.range(source.job..).next();
+        found.filter(|it| source.job.names(*it.0)).expect("a user has made it").1
+    }
+
     fn fault_of_taker(
         &self,
         id: JobId,
@@ -50,13 +60,19 @@ impl Checker {
         let job = &self.jobs[&id];
         let (outcome, sources) = (&job.outcome.as_ref()?.1, job.request.sources.as_ref()?);
         let succeeded = |source: &Source| {
-            let (digest, outcome) = self.jobs[&source.job].outcome.as_ref()?;
+            let (digest, outcome) = self.job_of(source).outcome.as_ref()?;
             let is_large = matches!(outcome.output, Some(Payload::Blob(_)));
             let has = |path: &String| path == "stdout" || is_large && path == "data";
             (outcome.state == State::Succeeded && source.files.values().all(has)).then_some(*digest)
         };
-        let digests = Option::<Vec<_>>::from_iter(sources.iter().map(succeeded));
-        let are_kept = sources.iter().all(|it| self.jobs[&it.job].is_owed(now));
+        let digest = |group: &[Source]| {
+            Some(
+                source::tree(Option::<Vec<_>>::from_iter(group.iter().map(succeeded))?.into_iter())
+                    .0,
+            )
+        };
+        let digests = Option::<Vec<_>>::from_iter(source::groups(sources).map(digest));
+        let are_kept = sources.iter().all(|it| self.job_of(it).is_owed(now));
         let is_blamed = outcome.note.starts_with(BLAMES_A_SOURCE);
         Some(if job.spawns > 0 && digests.is_none() {
             "ran, although a source did not succeed or lacks its file"

@@ -121,7 +121,7 @@ impl Story {
         (0..CLIENTS).for_each(|client| world.abandon_queries(client));
     }
 
-    fn keep_one_copy(&mut self) -> Result<(), Violation> {
+    pub(super) fn keep_one_copy(&mut self) -> Result<(), Violation> {
         let copies = Vec::from_iter((0..COPIES).filter(|&copy| self.world.copies[copy].is_some()));
         if copies.len() > 1 {
             let time = self.world.dice.millis(100, 3000);
@@ -173,6 +173,7 @@ impl Story {
             }
             self.world.release(self.only_copy());
             self.world.end_a_pause(self.only_copy());
+            self.world.tend_members();
             self.mend_own_mirrors();
             if self.world.now > clocks_due_at {
                 clocks_due_at = self.world.now + CLOCKS_PATIENCE;
@@ -254,7 +255,11 @@ impl Story {
     }
 
     pub(super) fn lagging_mirrors(&mut self) -> Option<String> {
-        let Some(status) = self.world.status(self.only_copy()) else {
+        self.lagging_mirrors_of(self.only_copy())
+    }
+
+    pub(super) fn lagging_mirrors_of(&mut self, copy: usize) -> Option<String> {
+        let Some(status) = self.world.status(copy) else {
             return Some("the worker is not running".into());
         };
         let mirrors = &status.journal.mirrors;

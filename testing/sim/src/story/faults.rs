@@ -1,7 +1,7 @@
 //! Faults that may come in any number at once, since none of them takes away what was synced.
 
 use super::{DAY, HOUR, Story};
-use crate::world::{CLIENTS, COPIES, Stop, Trap, Weather, Who};
+use crate::world::{CLIENTS, Stop, Trap, Weather, Who};
 use std::time::Duration;
 
 const MINUTE_MS: i64 = 60_000;
@@ -91,7 +91,7 @@ impl Story {
         let everyone = world.everyone();
         let anyone = world.dice.pick(&everyone);
         let node = world.dice.below(world.nodes.len());
-        let copy = world.dice.any((0..COPIES).filter(|&copy| world.copies[copy].is_some()));
+        let copy = world.dice.any(Vec::from_iter(world.installed()));
         let index = copy.expect("one copy always exists");
         let copy = Who::Copy(index);
         let server = world.dice.pick(&[Who::Node(node), copy]);

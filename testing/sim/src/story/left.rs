@@ -105,7 +105,8 @@ impl Story {
         draft.key = (task == "reagent").then(|| format!("left{}", self.drafts));
         let dice = &mut self.world.dice;
         if dice.percent(40) {
-            draft.inputs = Some(blob_of(Secret(dice.rng().bytes()), dice.pick(&[1, 2, 12])));
+            let pieces = dice.pick(&[1, 2, 12]);
+            draft.inputs = Some(super::cache::any_inputs(dice, pieces));
         }
         // So that the worker needs several round trips to read them all.
         if dice.percent(20) {

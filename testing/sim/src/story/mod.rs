@@ -2,6 +2,7 @@
 
 mod absence;
 mod access;
+mod cache;
 mod calm;
 mod chores;
 mod copies;
@@ -11,16 +12,20 @@ mod fleet;
 mod folders;
 mod grants;
 mod hoard;
+mod hosts;
 mod identities;
 mod left;
 mod listings;
 mod losses;
+mod needs;
 mod pipelines;
 mod questions;
 mod quota;
 mod relay;
+mod replacements;
 #[cfg(test)]
 mod scripted;
+mod sets;
 mod sheets;
 mod silence;
 mod users;
@@ -77,6 +82,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return hoard::tell(dice);
     } else if seed % 20 == 15 {
         return fleet::keys::tell(dice);
+    } else if seed % 20 == 14 {
+        return fleet::pools::tell(dice);
     } else if seed % 20 == 11 {
         return pipelines::tell(dice);
     } else if seed % 20 == 13 {
@@ -85,10 +92,20 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return files::tell(dice);
     } else if seed % 40 == 3 {
         return sheets::tell(dice);
+    } else if seed % 40 == 36 {
+        return sets::tell(dice);
     } else if seed % 40 == 23 {
         return identities::tell(dice);
     } else if seed % 40 == 17 {
         return chores::tell(dice);
+    } else if seed % 80 == 22 {
+        return needs::tell(dice);
+    } else if seed % 80 == 62 {
+        return fleet::pools::tell_with_needs(dice);
+    } else if seed % 40 == 5 {
+        return cache::tell(dice);
+    } else if seed % 40 == 32 {
+        return hosts::tell(dice);
     } else if seed % 40 == 25 {
         return absence::tell(dice);
     }
@@ -101,6 +118,11 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
     world.report.count(if hostile { "run: hostile mirrors" } else { "run: honest mirrors" });
     if world.dice.percent(8) {
         world.set_output_sizes(Sizes::large());
+    } else if seed % 20 == 6 {
+        world.report.count("run: with instruments");
+        world.set_output_sizes(Sizes { percent: 20, pieces: vec![1, 161, 225, 321] });
+        world.instrument_time = world.dice.millis(1000, 4000);
+        world.in_place_percent = 10;
     }
     let mut story = Story::new(world, hostile);
 
@@ -171,6 +193,9 @@ impl Story {
         let loss_at = dice.below(steps);
         tracing::debug!("a storm of {faults:?} in {weather:?}");
         self.world.weather = weather;
+        if !self.world.instrument_time.is_zero() {
+            self.world.squeeze_percent = self.world.dice.pick(&[0, 5, 20]);
+        }
         let mut loss = None;
         for step in 0..steps {
             if may_lose_disks && self.hostile && self.world.dice.percent(15) {
@@ -191,6 +216,7 @@ impl Story {
             self.world.run_for(gap)?;
             self.watch_copies()?;
         }
+        self.world.squeeze_percent = 0;
         Ok(())
     }
 

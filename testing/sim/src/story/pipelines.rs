@@ -15,14 +15,15 @@ use sealrun_protocol::{
     Identity, JobId,
     job::{Request, State, Statement, Verdict},
     message::ClientMessage,
+    param,
     source::{Loan, Permit, Source, Terms},
 };
 use sealrun_transfer::wire::Pass;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const JOIN: &str = r#"
+pub const JOIN: &str = r#"
 tasks.join.command = ["/join", "{n}", "{a}", "{b}"]
-tasks.join.params = { n.type = "int", a.type = "file", b = { type = "file", optional = true } }
+tasks.join.params = { n.type = "int", a.type = "file", b = { type = "file", optional = true, many = true } }
 "#;
 const ANSWER_TIME: Duration = Duration::from_secs(10);
 
@@ -50,35 +51,59 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
 }
 
 impl Story {
-    /// Names some of the newest jobs of this client that have receipts.
+    /// Names some of the newest jobs of this client that have receipts, or are left and repeat none.
     pub(super) fn submit_taker(&mut self, client: usize) {
-        let (mut draft, mut sources) = (self.draft("join"), Vec::new());
-        let (user, worker) = (&self.world.clients[client], self.world.worker.address());
-        let accepted = user.requests.iter().rev().map(Request::id).filter_map(|job| {
-            Some((job, user.book()?.job(job)?.receipt.as_ref()?.statement.time_ms))
-        });
-        let (newest, dice) = (Vec::from_iter(accepted.take(4)), &mut self.world.dice);
-        for param in &["a", "b"][..dice.pick(&[1, 1, 2])] {
-            let Some(&(job, known_ms)) = dice.any(&newest) else { return };
-            let path = dice.pick(&[
-                "stdout", "stdout", "stdout", "stdout", "stdout", "data", "data", "absent",
-            ]);
-            let terms = Terms { lender: worker, job, borrower: worker };
-            let permit = dice.percent(60).then(|| Permit::new(&user.user, terms, known_ms));
-            sources.push(Source {
-                worker,
+        let user = &self.world.clients[client];
+        let may_name = |job: &JobId| {
+            let entry = user.book().and_then(|it| it.job(*job));
+            entry.is_some_and(|it| it.receipt.is_some() || it.left && it.key.is_none())
+        };
+        let newest =
+            Vec::from_iter(user.requests.iter().rev().map(Request::id).filter(may_name).take(4));
+        let (dice, mut files) = (&mut self.world.dice, Vec::new());
+        for _ in 0..dice.pick(&[1, 1, 1, 2, 2, 3]) {
+            let Some(&job) = dice.any(&newest) else { return };
+            files.push((
                 job,
-                files: [((*param).into(), path.into())].into(),
-                permit,
-            });
-            draft.params.insert((*param).into(), Source::value(param, path));
-            draft.files.push((*param).into());
+                dice.pick(&[
+                    "stdout", "stdout", "stdout", "stdout", "stdout", "data", "data", "absent",
+                ]),
+            ));
         }
-        self.world.report.count("source: named");
-        self.world.submit(client, vec![Draft { sources: Some(sources), ..draft }]);
+        let (files, is_remote) =
+            (files.repeat(if dice.percent(8) { 130 } else { 1 }), dice.percent(60));
+        self.submit_step(client, &files, is_remote);
     }
 
-    fn judge_takers(&mut self) -> Result<(), Violation> {
+    pub(super) fn submit_step(
+        &mut self,
+        client: usize,
+        files: &[(JobId, &str)],
+        is_remote: bool,
+    ) -> Option<JobId> {
+        let (mut draft, mut sources) = (self.draft("join"), BTreeMap::new());
+        let core = self.world.clients[client].core()?;
+        let list = param::list("b", vec![String::new(); files.len() - 1]).map(|it| it.0);
+        for (param, &(job, path)) in ["a".to_owned()].into_iter().chain(list).zip(files) {
+            let left = core.book().job(job).filter(|it| it.receipt.is_none());
+            let due_ms = left.and_then(|it| Some(it.request.as_ref()?.0.deadline_ms));
+            let new = Source { due_ms, ..Source::new(draft.worker, job, [].into()) };
+            sources.entry(job).or_insert(new).files.insert(param.clone(), path.into());
+            draft.params.insert(param.clone(), Source::value(&param, path));
+            draft.files.push(param);
+        }
+        let names_left = sources.values().any(|it| it.due_ms.is_some());
+        draft.sources = Some(sources.into_values().collect());
+        core.authorise(&mut draft, |_| is_remote);
+        self.world.report.count(if names_left {
+            "source: named while left"
+        } else {
+            "source: named"
+        });
+        self.world.submit(client, vec![draft]).pop()
+    }
+
+    pub(super) fn judge_takers(&mut self) -> Result<(), Violation> {
         let guest = self.world.clients[GUEST].user.address();
         let has_new_epoch = self.world.report.counts.contains_key("state: a new epoch");
         let may_be_barred = |checker: &Checker, job| {
@@ -188,9 +213,9 @@ impl Story {
     }
 
     fn pass_for(&mut self, job: JobId, permit: Permit) -> Result<Option<Pass>, Violation> {
-        let signed = self.ask_to_borrow(0, job, permit)?.and_then(|(_, loan)| loan.pass);
+        let signed = self.ask_to_borrow(0, job, permit)?.and_then(|(_, loan)| loan.access);
         let key = self.world.worker.proof();
-        Ok(signed.map(|(user, signature)| Pass { key, signature, user: Some(user) }))
+        Ok(signed.map(|it| Pass { key, signature: it.pass, user: Some(it.user) }))
     }
 
     fn ask_to_borrow(

@@ -14,10 +14,13 @@ mod placement;
 mod repairs;
 mod repeats;
 mod saved_results;
+mod segments;
 mod settings;
 mod snapshots;
+mod sources;
 mod stops;
 pub(super) mod synchronised_homes;
+mod turns;
 mod witnesses;
 
 use super::{DAY, HOUR, Story, TASKS};

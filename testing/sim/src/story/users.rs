@@ -1,13 +1,18 @@
 //! What users and the worker's administrator do.
 
 use super::Story;
+use super::cache::any_inputs;
 use crate::{
     Violation,
-    world::{CLIENTS, COPIES, Who, blob_of},
+    world::{CLIENTS, COPIES, Who},
 };
-use sealrun_client::core::{Draft, Handed};
+use sealrun_client::{
+    Reach,
+    core::{Draft, Handed},
+    store::Target,
+};
 use sealrun_protocol::{
-    Address, GrantId, Label, Secret, codec,
+    Address, GrantId, Label, codec,
     job::{Action, Request},
     limits::MAX_LIFETIME_MS,
     message::{ClientMessage, Stream},
@@ -24,6 +29,9 @@ impl Story {
         if self.world.has_pipelines && self.world.dice.percent(45) {
             return self.submit_taker(client);
         }
+        if self.world.has_needs && self.world.dice.percent(45) {
+            return self.submit_with_needs(client);
+        }
         let old = self.world.dice.any(&self.world.clients[client].requests).cloned();
         match (self.world.dice.below(23), old) {
             (0, _) => {
@@ -33,8 +41,11 @@ impl Story {
             }
             (1 | 2, _) => {
                 let newest = self.world.clients[client].requests.iter().rev().take(3);
-                if let Some(job) = self.world.dice.any(newest).map(Request::id) {
-                    self.world.cancel(client, job);
+                let set = newest.clone().map(|it| Target::Job(Request::id(it))).collect();
+                let Some(job) = self.world.dice.any(newest).map(Request::id) else { return };
+                match [Reach::Queued, Reach::Running].get(usize::from(job.0[0] % 5)) {
+                    Some(&reach) => _ = self.world.transact(client, |it| it.cancel_set(set, reach)),
+                    None => self.world.cancel(client, job),
                 }
             }
             (3..=5, Some(old)) => self.world.query(client, ClientMessage::Submit(old)),
@@ -44,7 +55,8 @@ impl Story {
                 let key = self.key();
                 self.world.query(client, ClientMessage::Find(key));
             }
-            (9, _) => {
+            // A pool has only the roster's grants.
+            (9, _) if !self.world.is_pool() => {
                 let tasks = self.world.dice.pick(&[
                     None,
                     Some(vec![]),
@@ -82,6 +94,7 @@ impl Story {
                     self.world.query(client, ClientMessage::Log(job, Stream::Stdout, 0));
                 }
             }
+            (13, _) if self.replace_any(client).is_some() => {}
             (12, _) => {
                 let draft = self.any_draft();
                 self.world.submit_under_card(client, draft);
@@ -123,7 +136,7 @@ impl Story {
             draft.params.insert("n".into(), dice.pick(&["1", "1", "1", "2"]).into());
             (draft.key, draft.again) = (Some(key), dice.percent(50));
         } else if dice.percent(15) {
-            draft.inputs = Some(blob_of(Secret(dice.rng().bytes()), 2));
+            draft.inputs = Some(any_inputs(dice, 2));
         }
         draft.leave = dice.percent(30);
         // As under a card from before the task was changed.

@@ -45,6 +45,8 @@ pub struct Access {
     pub answer: Option<Result<serde_json::Value, String>>,
     /// This node's blobs hear only probes.
     pub bulk_is_cut_at: Option<usize>,
+    /// So do every node's.
+    pub loses_bulk: bool,
     /// No mirror hears of another's copies, so only the worker can repair one.
     pub loses_surveys: bool,
     /// A worker that starts now sends every piece itself, as a user who leaves inputs does.
@@ -81,7 +83,8 @@ impl Access {
 
     pub fn is_lost(&self, node: usize, event: &LinkEvent) -> bool {
         let LinkEvent::Delivery(Delivery { from, .. }) = event else { return false };
-        self.bulk_is_cut_at == Some(node) && !matches!(from, Route::Back { node: PROBES, .. })
+        (self.loses_bulk || self.bulk_is_cut_at == Some(node))
+            && !matches!(from, Route::Back { node: PROBES, .. })
     }
 
     pub fn give_back(&mut self, taken: &Taken) {
@@ -136,7 +139,8 @@ impl World {
         let Some(blob) = self.blob_of_job(job) else { return };
         let ticket = Ticket { transfer: self.dice.u64(), source: 0, stamp: 0 };
         let (worker, pieces) = (self.worker.address(), Spans(vec![(0, 1)]));
-        let head = wire::Message::Pull(Pull { ticket, worker, blob, pieces, pass }).head();
+        let head =
+            wire::Message::Pull(Pull { ticket, worker, blob, pieces, pass, path: None }).head();
         let from = self.add_probe(Probe::Download(pass.user.unwrap_or(pass.key.address()), job));
         for node in self.awake_nodes() {
             let delivery = Delivery { from, head: head.clone(), data: Default::default() };
@@ -250,7 +254,7 @@ impl World {
     }
 
     pub fn blob_of_job(&self, job: JobId) -> Option<BlobId> {
-        Some(self.checker.outcome(job)?.output.as_ref()?.blob()?.id)
+        self.checker.outcome(job)?.output.as_ref()?.blob_ids().pop()
     }
 
     fn awake_nodes(&self) -> Vec<usize> {

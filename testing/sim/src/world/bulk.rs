@@ -3,6 +3,7 @@
 use super::{Role, Who, World, mirror_blobs};
 use bytes::Bytes;
 use sealrun_protocol::{
+    Hash,
     blob::{PIECES_PER_CHUNK, Shape},
     job::Blob,
     limits::PIECE_BYTES,
@@ -19,18 +20,24 @@ pub enum BulkInput {
 
 /// A simulated piece is short. It is really sealed, and holds the signed hash of its chunk.
 pub fn piece(blob: &Blob, index: u32) -> Bytes {
-    PieceKey::new(&blob.key).seal(index, &blob.chunks[(index / PIECES_PER_CHUNK) as usize].0)
+    PieceKey::new(&blob.key).seal(index, &signed_hash(blob, index).0)
+}
+
+/// A segment has none.
+fn signed_hash(blob: &Blob, index: u32) -> Hash {
+    blob.chunks.get((index / PIECES_PER_CHUNK) as usize).copied().unwrap_or_default()
 }
 
 pub fn is_genuine(blob: &Blob, index: u32, sealed: &[u8]) -> bool {
     let (mut plain, shape) = ([0; 32], Shape { len: blob.len });
-    // Only real files make a blob that is no whole number of pieces.
-    if !blob.len.is_multiple_of(PIECE_BYTES as u64) {
+    // Only real files make a long piece, or a blob that is no whole number of pieces.
+    if sealed.len() > PIECE_BYTES || !blob.len.is_multiple_of(PIECE_BYTES as u64) {
         let open = |len| PieceKey::new(&blob.key).open(index, sealed, &mut vec![0; len]);
         return index < shape.pieces() && open(shape.bytes_in(index..index + 1));
     }
     PieceKey::new(&blob.key).open(index, sealed, &mut plain)
-        && blob.chunks.get((index / PIECES_PER_CHUNK) as usize).is_some_and(|hash| hash.0 == plain)
+        && index < shape.pieces()
+        && signed_hash(blob, index).0 == plain
 }
 
 impl World {
@@ -63,7 +70,6 @@ impl World {
             Who::Copy(copy) => self.handle_store_link(copy, event),
             Who::Client(client) => {
                 self.step_client(client, |core, now| core.handle_bulk(&event, now));
-                self.answer_pull(client, &event);
                 self.feed_downloads(who, &event);
             }
             Who::Laptop(_) | Who::Instrument(_) | Who::Finder => {}

@@ -16,7 +16,7 @@ use sealrun_client::{
 };
 use sealrun_protocol::{
     Identity, JobId, Now, PublicKeys,
-    job::{Request, State, Verdict},
+    job::{Payload, Request, State, Verdict},
     message::{ClientMessage, WorkerMessage},
     route::LinkEvent,
     signed::Signed,
@@ -80,7 +80,11 @@ impl Client {
     }
 
     pub fn book(&self) -> Option<&Book> {
-        self.process.as_ref().map(|process| process.state.core.book())
+        self.core().map(Core::book)
+    }
+
+    pub fn core(&self) -> Option<&Core> {
+        self.process.as_ref().map(|process| &process.state.core)
     }
 
     pub fn has_queries(&self) -> bool {
@@ -127,7 +131,12 @@ impl Observer for Witness {
 
 impl World {
     /// Returns no job if the client would not make the requests.
-    pub fn submit(&mut self, client: usize, drafts: Vec<Draft>) -> Vec<JobId> {
+    pub fn submit(&mut self, client: usize, mut drafts: Vec<Draft>) -> Vec<JobId> {
+        for draft in &mut drafts {
+            if let Some(Payload::Tree(tree)) = &mut draft.inputs {
+                tree.maker = self.clients[client].user.address();
+            }
+        }
         let leaves = drafts.iter().all(|draft| draft.leave);
         let jobs = self.transact(client, |it| it.save(drafts)).unwrap_or_default();
         if leaves {
@@ -345,7 +354,10 @@ impl World {
         };
         let (commands, timeout) =
             (iter::from_fn(|| core.poll_command(now)).collect(), core.poll_timeout());
-        let (bulk, bulk_timeout) = (super::left::poll_bulk(core, now), core.poll_bulk_timeout());
+        let (bulk, bulk_timeout) = (
+            super::left::poll_bulk(core, self.files.as_ref(), &mut self.report, now),
+            core.poll_bulk_timeout(),
+        );
         let (mut sent, awaits_news) = (Vec::new(), core.awaits_news());
         for seen in seen.try_iter() {
             let signed = match seen {

@@ -29,7 +29,8 @@ pub struct Downloads {
 impl World {
     /// The worker is asked only for what no mirror has.
     pub fn download(&mut self, client: usize, blob: &Blob, mirrors: &[Address]) {
-        let (who, worker) = (Who::Client(client), self.worker.address());
+        let who = Who::Client(client);
+        let worker = self.checker.member_with(blob.id).unwrap_or(self.worker.address());
         let (user, now, mut rng) = (&self.clients[client].user, self.clock(who), self.dice.rng());
         let mut download = Download::new(user, worker, blob.id, blob.len, rng.u64());
         mirrors.iter().for_each(|&mirror| download.add_source(mirror, false, now.tick));

@@ -3,21 +3,22 @@
 
 use super::{Who, World};
 use crate::{Promise, tree::Tree};
-use sealrun_archive::{Source, hash_chunk};
+use sealrun_archive::{LiveFolder, Source, hash_chunk, pages};
 use sealrun_protocol::{
-    BlobId, JobId, Secret,
+    BlobId, Hash, JobId, Secret,
     blob::{Shape, id_of},
     job::{Blob, Payload},
     message::Stream,
 };
 use sealrun_transfer::{answer::ReadPieces, pack, pieces::Piece};
 use sealrun_worker::{
-    blobs::{Call, JobOutput, Shelf, Trust, opened_blobs},
+    blobs::{self, Call, JobOutput, LARGE_BYTES, Shelf, Trust, opened_blobs},
     machine::{DiskOp, OutputDisk, Tried},
 };
 use std::{
     collections::{BTreeMap, HashSet},
     fs,
+    ops::Range,
     path::PathBuf,
     sync::Arc,
 };
@@ -63,6 +64,25 @@ impl RealFiles {
             let chunks = (0..Shape { len }.chunks()).map(hash).collect::<Option<_>>()?;
             Some(Payload::Blob(Blob { id: id_of(&key), key, len, chunks }))
         })
+    }
+
+    /// The same as a tree, if it is large enough for one.
+    pub(super) fn tree_content(&self, job: JobId) -> Option<Hash> {
+        let source = Source::survey(&self.path("jobs", job), u64::MAX).ok();
+        let source = source.filter(|it| it.manifest.len() > LARGE_BYTES)?;
+        let hash = |span: Range<u64>| {
+            let mut bytes = vec![0; (span.end - span.start) as usize];
+            source.read_at(&mut bytes, span.start).expect("nothing changes them");
+            Hash::of(&bytes)
+        };
+        Some(pages::content(&source.manifest, source.manifest.chunks().map(hash)))
+    }
+
+    /// As this process of the worker sees them.
+    pub(super) fn of(&self, process: u64, job: JobId) -> blobs::RealFiles {
+        let folder = self.path("jobs", job);
+        let surveyed = self.open.get(&(process, job)).and_then(JobOutput::last_survey);
+        blobs::RealFiles { live: LiveFolder::open(&folder, &folder).ok().map(Arc::new), surveyed }
     }
 
     fn output(&self, job: JobId, shelf: &Shelf) -> JobOutput {

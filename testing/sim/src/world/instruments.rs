@@ -5,7 +5,7 @@ use super::{Stop, Who, World};
 use crate::Promise;
 use sealrun_journal::Settings;
 use sealrun_protocol::{
-    Address, Envelope, Identity, JobId, Label, Now, codec,
+    Address, Envelope, Identity, JobId, Label, Now, Rng, codec,
     coordinator::{Answer, Call},
     job::{Action, Request, Statement, Verdict},
     message::{Card, ClientMessage, WorkerMessage},
@@ -32,6 +32,7 @@ pub struct Lab {
     pub starts: Vec<(JobId, usize)>,
     /// What has been heard of each job, but for its receipt.
     pub verdicts: BTreeMap<JobId, Verdict>,
+    pub digests: BTreeMap<JobId, sealrun_protocol::Hash>,
     /// What each job was last said to wait for.
     pub waits: BTreeMap<JobId, String>,
     /// A coordinator's last, to an administrator.
@@ -85,26 +86,8 @@ impl World {
     pub fn request_at(&mut self, at: usize, action: Action, key: &str) -> Option<Signed> {
         let (Instrument { identity, card, .. }, user) =
             (&self.lab.instruments[at], &self.clients[0].user);
-        let card = card.as_ref()?;
-        let request = Request {
-            sources: None,
-            user: user.address(),
-            worker: identity.address(),
-            epoch: card.epoch,
-            grant: card.grant?,
-            deadline_ms: card.time_ms + 24 * 3_600_000,
-            nonce: self.dice.rng().bytes(),
-            action,
-            params: Default::default(),
-            key: Some(key.into()),
-            inputs: None,
-            plain_inputs: None,
-            key_status: None,
-            row: None,
-            readers: None,
-            files: None,
-        };
-        Signed::batch(user, Label::Request, vec![codec::encode(&request)]).pop()
+        let card = card.as_ref().filter(|it| it.grant.is_some())?;
+        keyed_request(user, (identity.address(), card), action, key, &mut self.dice.rng())
     }
 
     pub fn tell_instrument(&mut self, at: usize, messages: Vec<ClientMessage>) {
@@ -167,7 +150,7 @@ impl World {
         act: impl FnOnce(&mut Worker<FakeDisk>, Now) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let (who, now) = (Who::Instrument(at), self.clock(Who::Instrument(at)));
-        let Lab { instruments, starts, verdicts, waits, answer } = &mut self.lab;
+        let Lab { instruments, starts, verdicts, digests, waits, answer } = &mut self.lab;
         let Instrument {
             process: Some((worker, sessions)),
             card,
@@ -222,6 +205,9 @@ impl World {
                     WorkerMessage::Coordinator(_, new) => *answer = Some(*new),
                     WorkerMessage::Statement(signed) => {
                         let Statement { job, verdict, .. } = codec::decode(&signed.body)?;
+                        digests.extend(
+                            matches!(verdict, Verdict::Ended(_)).then(|| (job, signed.digest())),
+                        );
                         verdicts.extend((verdict != Verdict::Accepted).then_some((job, verdict)));
                     }
                     _ => {}
@@ -245,7 +231,38 @@ impl World {
     }
 }
 
-fn finished(job: JobId) -> Finished {
+/// `None` if the card names no grant.
+pub fn keyed_request(
+    user: &Identity,
+    (worker, card): (Address, &Card),
+    action: Action,
+    key: &str,
+    rng: &mut Rng,
+) -> Option<Signed> {
+    let request = Request {
+        sources: None,
+        user: user.address(),
+        worker,
+        epoch: card.epoch,
+        grant: card.grant?,
+        deadline_ms: card.time_ms + 24 * 3_600_000,
+        nonce: rng.bytes(),
+        action,
+        params: Default::default(),
+        key: Some(key.into()),
+        inputs: None,
+        plain_inputs: None,
+        key_status: None,
+        priority: None,
+        replaces: None,
+        row: None,
+        readers: None,
+        files: None,
+    };
+    Signed::batch(user, Label::Request, vec![codec::encode(&request)]).pop()
+}
+
+pub fn finished(job: JobId) -> Finished {
     let (ran, ran_for, cpu_time, output, remarks) = Default::default();
     Finished { job, end: End::Exited(0), ran, ran_for, cpu_time, output, remarks }
 }

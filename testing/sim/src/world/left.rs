@@ -1,6 +1,7 @@
 //! Machines that are switched off, and clients that leave jobs for a worker that is.
 
-use super::{Stop, Who, World, mirror_blobs::FOLDER, uploads::Spool};
+use super::{PIECE_UPLOADED, RealFiles, Stop, Who, World, mirror_blobs::FOLDER, uploads::Spool};
+use crate::Report;
 use sealrun_client::core::Core;
 use sealrun_protocol::{JobId, Now, job::Blob, left::is_tray, route::LinkCommand};
 use sealrun_transfer::{piece_file::PieceFile, stored};
@@ -33,10 +34,23 @@ impl World {
 }
 
 /// What the core has for the bulk lane. `None` while it has no use for that lane.
-pub fn poll_bulk(core: &mut Core, now: Now) -> Option<Vec<LinkCommand>> {
-    let open = |blob: &Blob| Some(Arc::new(Spool(blob.clone())) as _);
-    core.is_leaving_inputs().then(|| {
-        let steps = iter::from_fn(|| core.poll_bulk(open, now));
-        steps.flat_map(|step| step.read()).map(|datagram| datagram.seal()).collect()
+pub fn poll_bulk(
+    core: &mut Core,
+    files: Option<&RealFiles>,
+    report: &mut Report,
+    now: Now,
+) -> Option<Vec<LinkCommand>> {
+    let open = |_, _, blob: &Blob| {
+        let real = files.and_then(|it| it.spools.get(&blob.id)).cloned();
+        real.unwrap_or_else(|| Arc::new(Spool(blob.clone())))
+    };
+    core.sends_inputs().then(|| {
+        let mut commands = Vec::new();
+        for step in iter::from_fn(|| core.poll_bulk(open, now)) {
+            let (has_pieces, datagrams) = (step.has_pieces(), step.read());
+            datagrams.iter().filter(|_| has_pieces).for_each(|_| report.count(PIECE_UPLOADED));
+            commands.extend(datagrams.into_iter().map(|datagram| datagram.seal()));
+        }
+        commands
     })
 }

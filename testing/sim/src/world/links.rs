@@ -114,7 +114,7 @@ impl Link {
 impl World {
     pub(super) fn identity_of(&self, who: Who) -> Arc<Identity> {
         match who {
-            Who::Copy(_) => self.worker.clone(),
+            Who::Copy(copy) => self.member_at(copy).unwrap_or(&self.worker).clone(),
             Who::Client(client) => self.clients[client].user.clone(),
             Who::Laptop(laptop) => self.fleet.laptops[laptop].identity.clone(),
             Who::Instrument(at) => self.lab.instruments[at].identity.clone(),
@@ -153,8 +153,12 @@ impl World {
         let credentials =
             Credentials { identity, tokens, serve: role.serves(who), lane: role.lane() };
         let early = matches!(who, Who::Client(_));
+        let mut uplink = Uplink::new(config.into(), credentials, partner, early, self.dice.rng());
+        if let (Who::Client(_), Role::Control) = (who, role) {
+            uplink.follow(self.worker.address());
+        }
         self[who].links.open[role as usize] = Some(Link {
-            uplink: Uplink::new(config.into(), credentials, partner, early, self.dice.rng()),
+            uplink,
             dials: BTreeMap::new(),
             greeted: BTreeMap::new(),
             commands: VecDeque::new(),

@@ -43,7 +43,7 @@ impl BlobServer {
         quota_bytes: u64,
         rng: Rng,
     ) -> io::Result<Self> {
-        let limits = Limits { quota_bytes, min_free_bytes: 128 << 10 };
+        let limits = Limits { quota_bytes, min_free_bytes: 128 << 10, floor_bytes: 0 };
         let blobs = Blobs::open(disk.folder(FOLDER), limits, mirror.identity().clone())?;
         mirror.set_blobs(blobs.clone());
         let (writer, calls, answers) = (Writer::new(blobs.clone(), rng), vec![], VecDeque::new());

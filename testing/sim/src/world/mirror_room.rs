@@ -54,13 +54,31 @@ impl World {
         node.is_damaged = true;
     }
 
-    /// Of the blob of which a loss of power would leave it most.
+    /// The mirror knows, and tells nobody until it is asked.
     #[cfg(test)]
-    pub fn most_durable_pieces(&self, node: usize) -> u64 {
+    pub fn lose_blobs(&mut self, node: usize) {
+        let worker = self.worker.address();
+        self.nodes[node].blobs().expect("it is running").blobs.reclaim(worker).expect("no fault");
+    }
+
+    /// Spoils the first piece of each blob, and tells nobody.
+    #[cfg(test)]
+    pub fn damage_blobs(&mut self, node: usize) {
+        use sealrun_storage::folder::Access;
+        let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
+        for (_, listed) in stored::list_in(&*folder).expect("no fault") {
+            let file = folder.edit(&listed.name).expect("it was listed");
+            file.write(0, b"damage", Access::Cached).and_then(|()| file.sync()).expect("no fault");
+        }
+    }
+
+    /// What a loss of power would leave it, of all blobs.
+    #[cfg(test)]
+    pub fn durable_pieces(&self, node: usize) -> u64 {
         let folder = self.nodes[node].disk.folder(FOLDER).child(&self.worker.address().to_string());
         let blobs = stored::list_in(&*folder).unwrap_or_default().into_iter();
         let held = blobs.flat_map(|(blob, _)| self.durable_on_mirror(node, blob).try_held());
-        held.map(|it| sealrun_transfer::pieces::count(&it) as u64).max().unwrap_or(0)
+        held.map(|it| sealrun_transfer::pieces::count(&it) as u64).sum()
     }
 
     /// A mirror that has a piece of a blob owes room for all of it. Returns what it has not counted.
@@ -73,6 +91,13 @@ impl World {
         let begun = stored::list_in(&*folder).ok()?.into_iter().filter(|it| it.1.allocated > 0);
         let pieces: u32 = begun.filter_map(|(id, _)| counts.get(&id)).sum();
         (u64::from(pieces) * SLOT_BYTES as u64).checked_sub(counted).filter(|&bytes| bytes > 0)
+    }
+
+    /// The worker is not told.
+    #[cfg(test)]
+    pub fn drop_blobs(&mut self, node: usize) {
+        let blobs = &self.nodes[node].blobs().expect("it is running").blobs;
+        blobs.reclaim(self.worker.address()).expect("a sound disk");
     }
 
     /// As if the worker were over its quota there.

@@ -18,7 +18,9 @@ mod net;
 mod node;
 mod output;
 mod pasts;
+mod pools;
 mod runner;
+mod segments;
 mod sources;
 mod uploads;
 mod worker;
@@ -29,13 +31,14 @@ pub use client::Client;
 pub use files::{Plan, RealFiles};
 pub use fleet::{Confirmed, LAPTOPS, Laptop};
 pub use handovers::{Letter, Stage};
-pub use instruments::Instrument;
+pub use instruments::{Instrument, finished, keyed_request};
 pub use liar::Liar;
 pub use links::Role;
 pub use net::Weather;
 pub use output::Sizes;
 pub use pasts::Past;
-pub use uploads::blob_of;
+pub use pools::{MEMBERS, SPARE};
+pub use uploads::{blob_of, inputs_of};
 pub use worker::{Site, Trap};
 
 use crate::{Promise, Report, Violation, checker::Checker, dice::Dice};
@@ -58,8 +61,11 @@ pub const MAX_NODES: usize = 5;
 pub const COPIES: usize = 3;
 /// Two of the owner's, then a guest's.
 pub const CLIENTS: usize = 3;
-const MACHINES: usize = MAX_NODES + COPIES + CLIENTS + LAPTOPS + instruments::INSTRUMENTS + 1;
+/// The copies of the worker, and then its members if it is a pool.
+const WORKERS: usize = SPARE + 1;
+const MACHINES: usize = MAX_NODES + WORKERS + CLIENTS + LAPTOPS + instruments::INSTRUMENTS + 1;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
+pub const PIECE_UPLOADED: &str = "state: a client sent a piece to the mirrors";
 pub const PIECE_SENT: &str = "state: a worker sent a piece to its mirrors";
 /// Far above what any run needs. A state machine that spins ends here.
 const MAX_EVENTS: u64 = 3_000_000;
@@ -84,7 +90,7 @@ pub struct World {
     pub weather: Weather,
     pub worker: Arc<Identity>,
     pub nodes: Vec<node::Node>,
-    pub copies: [Option<worker::Copy>; COPIES],
+    pub copies: Vec<Option<worker::Copy>>,
     pub clients: Vec<Client>,
     pub fleet: fleet::Fleet,
     pub lab: instruments::Lab,
@@ -92,6 +98,12 @@ pub struct World {
     pub trap: Option<Trap>,
     /// Whether large results have listings, and users name their files as inputs.
     pub has_pipelines: bool,
+    /// A worker that borrows from itself then finds its lender silent, and has only the mirrors.
+    pub loses_calls_to_self: bool,
+    /// Its workers have tasks with `needs`.
+    pub has_needs: bool,
+    /// Outcomes say how long their jobs ran, so a pool gives its members short jobs ahead.
+    pub times_runs: bool,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
     pub large_output_bytes: usize,
@@ -118,9 +130,18 @@ pub struct World {
     /// The text of `worker.toml`, but for those mirrors.
     pub settings: String,
     finder: Option<sealrun_journal::Finder>,
-    epoch: Option<Epoch>,
+    epochs: BTreeMap<Address, Epoch>,
     output_sizes: Sizes,
-    uploads: [uploads::Uploads; CLIENTS],
+    /// How many large results find the disk too tight for a tree, unless some of it has left.
+    pub in_place_percent: usize,
+    /// How often the room on the worker's disk changes under work on segments.
+    pub squeeze_percent: usize,
+    /// Running tasks also overwrite, rename and delete.
+    pub are_instruments_restless: bool,
+    /// They write nothing more until their exit.
+    pub are_instruments_stalled: bool,
+    /// How much longer a task runs if its output is large.
+    pub instrument_time: Duration,
     /// Counts changes to the guest's grant, so that a late answer is not taken for the latest.
     grant_changes: u64,
     machines: [Machine; MACHINES],
@@ -148,7 +169,7 @@ pub enum Who {
 pub struct Machine {
     /// The number of the running process, or 0. An event for an earlier one is dropped.
     pub process: u64,
-    is_off: bool,
+    pub is_off: bool,
     pub skew_ms: i64,
     pub paused_until: Duration,
     pub slow_disk_until: Duration,
@@ -189,6 +210,8 @@ enum Input {
     Shim(sealrun_runner::ShimId, u64),
     DiskOp(JobId, Box<DiskOp>),
     Tried(JobId, Box<Tried>),
+    SegmentOp(JobId, Box<sealrun_worker::blobs::SegmentOp>),
+    Worked(JobId, Box<sealrun_worker::blobs::Worked>),
     Blob(Box<worker_blobs::Work>),
 }
 
@@ -202,7 +225,7 @@ impl World {
             report: Report::default(),
             weather: Weather::default(),
             nodes: (0..nodes).map(|_| node::Node::default()).collect(),
-            copies: Default::default(),
+            copies: (0..COPIES).map(|_| None).collect(),
             clients: [owner.clone(), owner, guest]
                 .map(|user| Client::new(user, worker.public()))
                 .into(),
@@ -211,6 +234,9 @@ impl World {
             files: None,
             trap: None,
             has_pipelines: false,
+            loses_calls_to_self: false,
+            has_needs: false,
+            times_runs: false,
             large_outputs_percent: 2,
             large_output_bytes: 80_000,
             tampering_percent: 4,
@@ -225,9 +251,13 @@ impl World {
             margin_bytes: node::Node::mirror_settings().min_free_bytes,
             relay_access: Access::Open,
             finder: None,
-            epoch: None,
+            epochs: BTreeMap::new(),
             output_sizes: Sizes::default(),
-            uploads: Default::default(),
+            in_place_percent: 60,
+            squeeze_percent: 0,
+            are_instruments_stalled: false,
+            are_instruments_restless: true,
+            instrument_time: Duration::ZERO,
             grant_changes: 0,
             access: Default::default(),
             mail: Default::default(),
@@ -249,7 +279,7 @@ impl World {
     }
 
     pub fn everyone(&self) -> Vec<Who> {
-        let copies = (0..COPIES).filter(|&copy| self.copies[copy].is_some()).map(Who::Copy);
+        let copies = self.installed().map(Who::Copy);
         let nodes = (0..self.nodes.len()).map(Who::Node);
         let laptops = (0..self.fleet.laptops.len()).map(Who::Laptop);
         let laptops = laptops.chain((0..self.lab.instruments.len()).map(Who::Instrument));
@@ -398,8 +428,13 @@ impl World {
             (Who::Copy(copy), Input::Runner(event)) => self.handle_runner_event(copy, event),
             (_, Input::Shim(shim, step)) => self.step_shim(shim, step),
             (Who::Copy(copy), Input::DiskOp(job, op)) => self.perform_disk_op(copy, job, *op),
-            (Who::Copy(copy), Input::Tried(job, tried)) => {
-                self.step_worker(copy, |worker, now| worker.handle_tried(job, *tried, now));
+            (Who::Copy(copy), Input::Tried(job, tried)) => self.answer_disk_op(copy, job, *tried),
+            (Who::Copy(copy), Input::SegmentOp(job, op)) => self.work_on_segments(copy, job, *op),
+            (Who::Copy(copy), Input::Worked(job, worked)) => {
+                self.step_worker(copy, |worker, now| {
+                    worker.handle_worked(job, *worked, now);
+                    Ok(())
+                })
             }
             (_, Input::Blob(work)) => self.do_blob_work(who, *work),
             _ => {}
@@ -523,9 +558,9 @@ impl Who {
         match self {
             Self::Node(node) => node,
             Self::Copy(copy) => MAX_NODES + copy,
-            Self::Client(client) => MAX_NODES + COPIES + client,
-            Self::Laptop(laptop) => MAX_NODES + COPIES + CLIENTS + laptop,
-            Self::Instrument(at) => MAX_NODES + COPIES + CLIENTS + LAPTOPS + at,
+            Self::Client(client) => MAX_NODES + WORKERS + client,
+            Self::Laptop(laptop) => MAX_NODES + WORKERS + CLIENTS + laptop,
+            Self::Instrument(at) => MAX_NODES + WORKERS + CLIENTS + LAPTOPS + at,
             Self::Finder => MACHINES - 1,
         }
     }

@@ -8,8 +8,9 @@ use sealrun_protocol::{
     job::{Excerpt, Part, Statement},
     source::{Loan, Permit},
 };
-use sealrun_transfer::{answer::ReadPieces, stored::Stored};
-use sealrun_worker::blobs::{Pick, Unpack};
+use sealrun_transfer::{answer::ReadPieces, sequence::Sequence, stored::Stored};
+use sealrun_worker::blobs::{Listed, Pick, Unpack};
+use std::{ops::Range, sync::Arc};
 
 /// Standard output takes the first half of an archive of this length, and `data` the rest.
 pub fn excerpt(len: u64) -> Option<Box<Excerpt>> {
@@ -30,22 +31,30 @@ impl World {
         &mut self,
         Unpack { job, payload, .. }: &Unpack,
         pick: &Pick,
-        stored: Option<&Stored>,
+        stored: &[Arc<Stored>],
     ) -> Result<bool, Error> {
-        let extent = pick.extent(payload, None)?.expect("the listing is in the outcome");
-        let is_there = |run: std::ops::Range<u32>| {
-            let (Some(blob), found) = (payload.blob(), stored.map(|it| it.read(run.clone())))
-            else {
-                return true;
-            };
+        let Listed::Found(extent) = pick.list(payload, &[])? else {
+            panic!("the listing is in the outcome");
+        };
+        let blobs = payload.blobs();
+        let sequence = Sequence::of(&blobs);
+        let is_there = |(blob, run): (usize, Range<u32>)| {
+            let (file, first) =
+                pick.copy.map_or((blob, 0), |_| (0, sequence.pieces_of(blob).start));
+            let found = stored.get(file).map(|it| it.read(first + run.start..first + run.end));
             let found = found.into_iter().flatten();
-            found.filter(|(index, sealed)| bulk::is_genuine(blob, *index, sealed)).count()
+            found.filter(|it| bulk::is_genuine(&blobs[blob], it.0 - first, &it.1)).count()
                 == run.len()
         };
-        let is_whole = extent.pieces.into_iter().flat_map(runs).all(is_there);
+        let is_whole = extent
+            .pieces
+            .into_iter()
+            .flat_map(runs)
+            .flat_map(|run| sequence.split(run))
+            .all(is_there);
         if is_whole {
             self.checker.note_unpacked(*job, pick.index, payload.content());
-            self.report.count(match (pick.copy, payload.blob()) {
+            self.report.count(match (pick.copy, blobs.first()) {
                 (Some(_), _) => "source: a large result, borrowed",
                 (_, Some(_)) => "source: a large result on this disk",
                 _ => "source: a small result",
@@ -57,7 +66,7 @@ impl World {
     /// Has a client ask as another worker would, and go on asking.
     pub fn borrow(&mut self, client: usize, ticket: JobId, job: JobId, permit: Permit) {
         let worker = self.worker.address();
-        self.step_client(client, |core, _| core.borrow(worker, ticket, job, permit));
+        self.step_client(client, |core, _| core.borrow(worker, ticket, job, (permit, Vec::new())));
     }
 
     /// Ends the question, and returns its answer.

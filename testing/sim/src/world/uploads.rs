@@ -1,37 +1,46 @@
-//! Clients that offer a job's input files, and answer the worker's pulls.
+//! Jobs' input files, and their sealed pieces.
 
-use super::{CLIENTS, Who, World, bulk, worker_blobs::Work};
-use bytes::Bytes;
+use super::bulk;
 use sealrun_protocol::{
-    BlobId, Envelope, Hash, JobId, Secret,
+    Address, Hash, Secret,
     blob::{Shape, id_of},
     codec,
     job::{Blob, Payload},
     limits::PIECE_BYTES,
-    route::{LinkEvent, Route},
+    tree::{Root, Segment, Tree},
 };
 use sealrun_transfer::{
-    answer::{Pulls, ReadPieces},
+    answer::ReadPieces,
     pieces::{Piece, Pieces, pieces},
-    wire::Message,
 };
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
-
-/// One client's.
-#[derive(Default)]
-pub struct Uploads {
-    spools: BTreeMap<JobId, (BlobId, Arc<dyn ReadPieces>)>,
-    /// The process whose next offer is scheduled.
-    offering: u64,
-}
+use std::ops::Range;
 
 pub struct Spool(pub Blob);
 
-/// Input files that take so many pieces.
+/// Input files that take so many pieces, as earlier releases packed them.
 pub fn blob_of(key: Secret, pieces: u32) -> Payload {
     let len = u64::from(pieces) * PIECE_BYTES as u64;
     let chunks = vec![Hash::default(); Shape { len }.chunks() as usize];
     Payload::Blob(Blob { id: id_of(&key), key, len, chunks })
+}
+
+/// Input files, each with a number that stands for its contents, and its pieces. Whoever submits
+/// them becomes their maker.
+pub fn inputs_of(files: &[(u64, u32)]) -> Payload {
+    let segment = |&(contents, pieces): &(u64, u32)| Segment {
+        seed: u128::from(contents).to_be_bytes(),
+        len: pieces * PIECE_BYTES as u32,
+    };
+    let segments = Vec::from_iter(files.iter().map(segment));
+    Payload::Tree(Box::new(Tree {
+        maker: Address::default(),
+        wrap: Secret([0; 32]),
+        root: Root::Inline(Vec::new()),
+        content: Hash::of(&codec::encode(&segments)),
+        bytes: segments.iter().map(|it| u64::from(it.len)).sum(),
+        entries: files.len() as u32,
+        segments,
+    }))
 }
 
 impl ReadPieces for Spool {
@@ -42,50 +51,5 @@ impl ReadPieces for Spool {
     fn read(&self, run: Range<u32>) -> Vec<Piece> {
         let held = self.held();
         run.filter(|index| held.contains(index)).map(|at| (at, bulk::piece(&self.0, at))).collect()
-    }
-}
-
-impl World {
-    /// The job's client offers the blob until the request is answered.
-    pub(super) fn begin_upload(&mut self, job: JobId, blob: Blob) {
-        let has_job =
-            |&client: &usize| self.clients[client].book().is_some_and(|it| it.is_open(job));
-        let Some(client) = (0..CLIENTS).find(has_job) else { return };
-        let (who, uploads) = (Who::Client(client), &mut self.uploads[client]);
-        let real = self.files.as_ref().and_then(|it| it.spools.get(&blob.id)).cloned();
-        uploads.spools.insert(job, (blob.id, real.unwrap_or_else(|| Arc::new(Spool(blob)))));
-        if uploads.offering != self[who].process {
-            self.uploads[client].offering = self[who].process;
-            self.schedule_work(who, Duration::from_millis(1), Work::Offer);
-        }
-    }
-
-    pub(super) fn offer_inputs(&mut self, client: usize) {
-        let (who, to) = (Who::Client(client), Route::bulk(self.worker.address()));
-        let (book, uploads) = (self.clients[client].book(), &mut self.uploads[client]);
-        uploads.spools.retain(|&job, _| {
-            book.is_some_and(|book| book.job(job).is_some_and(|it| it.verdict().is_none()))
-        });
-        if uploads.spools.is_empty() {
-            uploads.offering = 0;
-            return;
-        }
-        for blob in Vec::from_iter(uploads.spools.values().map(|spool| spool.0)) {
-            self.send_bulk(who, Message::Offer(blob).to(to, Bytes::new()));
-        }
-        let pause = self.dice.millis(100, 800);
-        self.schedule_work(who, pause, Work::Offer);
-    }
-
-    pub(super) fn answer_pull(&mut self, client: usize, event: &LinkEvent) {
-        let LinkEvent::Delivery(delivery) = event else { return };
-        let Ok(Envelope::Bulk(bytes)) = Envelope::decode(&delivery.head) else { return };
-        let Ok(Message::Pull(pull)) = codec::decode(&bytes) else { return };
-        let spool = self.uploads[client].spools.values().find(|spool| spool.0 == pull.blob);
-        let spool = spool.map(|spool| spool.1.clone());
-        let read = Pulls::default().admit(delivery.from, pull).expect("it is the first");
-        for command in read.answer(spool).flatten() {
-            self.send_bulk(Who::Client(client), command);
-        }
     }
 }

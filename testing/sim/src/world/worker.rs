@@ -10,7 +10,7 @@ use super::{
 use crate::{Promise, checker::Informed};
 use sealrun_journal::{Finder, Phase, Repair, Settings};
 use sealrun_protocol::{
-    Address, Now,
+    Address, Identity, Now,
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_runner::SupervisorId;
@@ -20,7 +20,7 @@ use sealrun_worker::{
     machine::{Effect, Error, Status, Unproved, Worker},
     unseal_recovery,
 };
-use std::{iter, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
 /// A worker's folder.
 pub struct Site {
@@ -29,7 +29,9 @@ pub struct Site {
     pub(super) handovers: Handovers,
     /// False on an empty disk, until the owner has fetched them from a mirror.
     pub has_keys: bool,
-    settings: String,
+    /// Whose it is, if it is not the one worker's.
+    pub member: Option<Arc<Identity>>,
+    pub(super) settings: String,
     applied: Option<Applied>,
 }
 
@@ -74,6 +76,7 @@ impl Site {
             outputs: Outputs::default(),
             handovers: Handovers::default(),
             has_keys: true,
+            member: None,
             settings,
             applied: None,
         }
@@ -83,11 +86,17 @@ impl Site {
         Self { has_keys: false, ..Self::new(String::new()) }
     }
 
+    /// With its keys and its settings, and nothing else.
+    pub fn emptied(&self) -> Self {
+        Self { member: self.member.clone(), ..Self::new(self.settings.clone()) }
+    }
+
     pub fn copy(&self) -> Self {
         Self {
             disk: self.disk.copy(),
             outputs: self.outputs.clone(),
             handovers: self.handovers.clone(),
+            member: self.member.clone(),
             settings: self.settings.clone(),
             applied: self.applied.clone(),
             ..*self
@@ -269,9 +278,9 @@ impl World {
         };
         let (disk, now) = (site.disk.clone(), self.clock(Who::Copy(copy)));
         let owner = (self.clients[0].user.address(), Some(self.clients[0].user.public().clone()));
-        let store = Store::new(self.worker.clone(), &disk, &mut self.dice, now.tick);
-        match Worker::open(disk, journal, self.worker.clone(), config, owner, self.dice.rng(), now)
-        {
+        let identity = self.identity_of(Who::Copy(copy));
+        let store = Store::new(identity.clone(), &disk, &mut self.dice, now.tick);
+        match Worker::open(disk, journal, identity, config, owner, self.dice.rng(), now) {
             Ok(mut worker) => {
                 worker.set_supervisor(id);
                 worker.set_originals(self.copy(copy).originals.clone());
@@ -389,9 +398,14 @@ impl World {
         process.worker.advance(now)?;
         self.expect_starts(copy);
         self.carry_out_effects(copy)?;
+        let unreachable = self
+            .loses_calls_to_self
+            .then(|| sealrun_protocol::route::Route::control(self.worker.address()));
         let Process { worker, failover, has_served, stopping, .. } =
             self.process(copy).expect("still running");
-        let commands: Vec<_> = iter::from_fn(|| worker.poll_command()).collect();
+        let is_lost = |command: &LinkCommand| matches!(command, LinkCommand::Send(it) if it.to.iter().any(|to| Some(to.0) == unreachable));
+        let commands =
+            Vec::from_iter(iter::from_fn(|| worker.poll_command()).filter(|it| !is_lost(it)));
         let appends =
             commands.iter().any(|c| matches!(c, LinkCommand::Send(p) if !p.data.is_empty()));
         let replies =
@@ -400,7 +414,7 @@ impl World {
         let shares = Vec::from_iter(commands.into_iter().map(|command| failover.share(command)));
         *has_served |= begins;
         let verdict = (*stopping && *has_served && worker.is_idle()).then(|| worker.stop_verdict());
-        let is_done = verdict.is_some() && worker.is_all_committed();
+        let is_done = verdict.is_some() && worker.is_all_committed() && worker.has_taken_leave();
         if verdict.is_some() {
             self.copy(copy).stop_verdict = verdict;
         }
@@ -433,8 +447,8 @@ impl World {
             self.report.count("state: a worker repaired damage");
         }
         assert_eq!(journal.phase, Phase::Leading);
-        let epoch = journal.epoch;
-        if self.epoch.replace(epoch).is_some_and(|old| old != epoch) {
+        let (address, epoch) = (self.identity_of(Who::Copy(copy)).address(), journal.epoch);
+        if self.epochs.insert(address, epoch).is_some_and(|old| old != epoch) {
             self.report.count("state: a new epoch");
             self.access.excuse();
             if !self.epoch_may_change {

@@ -1,9 +1,9 @@
 //! The worker's blob manager on its fake disk.
 
-use super::{Input, Site, Trap, Who, World, bulk};
+use super::{Input, Site, Trap, Who, World, bulk, segments::Live};
 use crate::dice::Dice;
 use sealrun_protocol::{
-    BlobId, Identity,
+    BlobId, Identity, JobId,
     blob::{Shape, runs},
     job::Blob,
     route::LinkEvent,
@@ -11,12 +11,15 @@ use sealrun_protocol::{
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{answer::ReadPieces, stored::Stored};
 use sealrun_worker::{
-    blobs::{Call, Check, Event, Manager, Operation, Output, Shelf, Unpack, unpack_inputs},
+    blobs::{
+        Call, Check, Event, JobSegments, Manager, Operation, Output, Shelf, Unpack, unpack_inputs,
+    },
     machine::{Effect, Error},
 };
 use std::{
+    collections::BTreeMap,
     io, iter,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
 
@@ -25,6 +28,7 @@ pub(super) const BLOBS: &str = "blobs";
 pub struct Store {
     manager: Manager,
     pub shelf: Shelf,
+    pub segments: BTreeMap<JobId, (JobSegments, Arc<Mutex<Live>>)>,
     events: mpsc::Receiver<Event>,
     timer: Option<Duration>,
 }
@@ -33,9 +37,7 @@ pub enum Work {
     Advance,
     Timer,
     Disk(Operation),
-    Unpack(Unpack, Option<Arc<Stored>>),
-    /// A client offers the inputs of its requests that have no answer yet.
-    Offer,
+    Unpack(Unpack, Vec<Arc<Stored>>),
 }
 
 impl Store {
@@ -43,7 +45,7 @@ impl Store {
         let (sender, events) = mpsc::channel();
         let shelf = Shelf::new(disk.folder(BLOBS), move |event| drop(sender.send(event)));
         let manager = Manager::new(identity, shelf.clone(), check, dice.rng(), now);
-        Self { manager, shelf, events, timer: None }
+        Self { manager, shelf, segments: BTreeMap::new(), events, timer: None }
     }
 }
 
@@ -67,10 +69,6 @@ impl World {
     pub(super) fn operate_on_blobs(&mut self, copy: usize, effect: Effect) -> Result<(), Error> {
         let call = match effect {
             Effect::Keep(purpose, blob) => Call::Keep(purpose, blob),
-            Effect::Blobs(Call::Expect(job, blob)) => {
-                self.begin_upload(job, blob.clone());
-                Call::Expect(job, blob)
-            }
             Effect::Unpack(job, payload, pick) => {
                 let dest = self.files.as_ref().map_or("in".into(), |it| it.path("inputs", job));
                 Call::Unpack(Unpack { job, payload, pick, dest, room: u64::MAX, owed: 0 })
@@ -113,36 +111,32 @@ impl World {
     }
 
     pub(super) fn do_blob_work(&mut self, who: Who, work: Work) {
-        let copy = match who {
-            Who::Copy(copy) => copy,
-            Who::Client(client) => return self.offer_inputs(client),
-            Who::Node(_) | Who::Laptop(_) | Who::Instrument(_) | Who::Finder => return,
-        };
+        let Who::Copy(copy) = who else { return };
         let (now, is_faulty) = (self.clock(who).tick, self[who].io_errors_until > self.now);
         let fails = is_faulty && self.dice.percent(30);
         let Some(store) = self.process(copy).map(|process| &mut process.store) else { return };
         match work {
             Work::Timer if store.timer.take_if(|at| *at <= now).is_none() => return,
-            Work::Advance | Work::Timer | Work::Offer => {}
+            Work::Advance | Work::Timer => {}
             Work::Disk(operation) => {
                 operation.perform(&store.shelf);
                 self.spring(copy, Trap::DiskOp);
             }
             Work::Unpack(unpack, stored) => {
-                let (count, shelf) =
-                    (Shape { len: unpack.payload.size() }.pieces(), store.shelf.clone());
-                let is_whole = |it: Arc<Stored>| {
+                let shelf = store.shelf.clone();
+                let is_whole = |(it, blob): (&Arc<Stored>, Blob)| {
+                    let count = Shape { len: blob.len }.pieces();
                     runs(0..count).all(|run| it.read(run.clone()).len() == run.len())
                 };
                 let result = match fails {
                     true => {
                         sealrun_archive::At::at(Err(io::Error::other("an I/O error")), "inputs")
                     }
-                    false if self.files.is_some() => unpack_inputs(&unpack, stored.as_deref()),
+                    false if self.files.is_some() => unpack_inputs(&unpack, &stored, |_| true),
                     false if let Some(pick) = &unpack.pick => {
-                        self.pick_files(&unpack, pick, stored.as_deref())
+                        self.pick_files(&unpack, pick, &stored)
                     }
-                    false => Ok(stored.is_none_or(is_whole)),
+                    false => Ok(stored.iter().zip(unpack.payload.blobs()).all(is_whole)),
                 };
                 shelf.tell(Event::Unpacked(unpack, result));
             }
@@ -181,6 +175,14 @@ impl World {
         let commands = match output {
             Output::Worker(event) => {
                 tracing::debug!("its blobs say {event:?}");
+                if let sealrun_worker::blobs::BlobEvent::Segment(
+                    _,
+                    blob,
+                    sealrun_worker::blobs::Copies::Kept,
+                ) = event
+                {
+                    self.checker.note_stored_anew(blob);
+                }
                 return self.step_worker(copy, |worker, now| worker.handle_blob_event(event, now));
             }
             Output::Disk(operation) => {

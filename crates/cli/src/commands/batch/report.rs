@@ -96,6 +96,7 @@ impl<'a> Report<'a> {
         let mut endings = SelectAll::from_iter([self.add(client, sent).await?]);
         let (saver, mut saves) = (Saver::new(client, stop), FuturesUnordered::new());
         let (mut interval, mut told) = (FIRST_NEWS, String::new());
+        let (mut delivering, mut head_starts) = (client.delivering(), Vec::new());
         while !(self.unsent.is_empty() && self.followed.is_empty()) {
             tokio::select! {
                 biased;
@@ -108,7 +109,7 @@ impl<'a> Report<'a> {
                         }
                         job => {
                             let job = job?;
-                            saves.push(saver.save(self.folder(&job), job));
+                            saves.push(saver.save(self.folder(&job).filter(|_| job.has_something_to_save()), job));
                         }
                     }
                 }
@@ -116,6 +117,12 @@ impl<'a> Report<'a> {
                     Ok(id) => endings.push(self.add(client, vec![(index, id)]).await?),
                     Err(error) => self.print_unsent(index, Some(error.into()))?,
                 },
+                Some(id) = delivering.next(), if self.out.is_some() && !self.leaves => {
+                    if self.followed.contains_key(&id) {
+                        let dir = self.folder(&client.job(id).await?);
+                        head_starts.extend(dir.map(|dir| client.head_start(id, &dir)));
+                    }
+                }
                 () = sleep(interval), if saves.is_empty() => {
                     let news = self.news(client).await?;
                     if news != told {
@@ -133,7 +140,7 @@ impl<'a> Report<'a> {
         let _ = stop.unless_interrupted(client.last_look(&remaining)).await;
         for id in remaining {
             let job = client.job(id).await?;
-            saves.push(saver.save(self.folder(&job), job));
+            saves.push(saver.save(self.folder(&job).filter(|_| job.has_something_to_save()), job));
             if saves.len() == SAVES_AT_ONCE
                 && let Some(collected) = saves.next().await
             {
@@ -268,13 +275,8 @@ impl<'a> Report<'a> {
         })
     }
 
-    /// An earlier run of the sheet may have sent the row, so nothing is said of a start.
     fn print_unsent(&mut self, index: usize, error: Option<anyhow::Error>) -> Result<()> {
-        let sheet::Job { worker, task, key, params, .. } = &self.rows[index];
-        let mut line = json!({
-            "job": null, "state": "unsent", "started": null, "exit_code": null, "stdout": null,
-            "outcome_digest": null, "worker": worker, "task": task, "key": key, "params": params,
-        });
+        let mut line = unsent(&self.rows[index]);
         match error {
             Some(error) => self.fail(index, &mut line, error),
             None => self.open = true,
@@ -302,7 +304,7 @@ impl<'a> Report<'a> {
     }
 
     fn folder(&self, job: &Job) -> Option<PathBuf> {
-        let out = self.out.filter(|_| collect::has_result(job))?;
+        let out = self.out?;
         let usable = |key: &&String| {
             key.starts_with(char::is_alphanumeric)
                 && key.len() < 200
@@ -316,6 +318,14 @@ impl<'a> Report<'a> {
         let name = key.as_ref().filter(usable).cloned();
         Some(out.join(name.unwrap_or_else(|| job.job.to_string())))
     }
+}
+
+/// An earlier run of the sheet may have sent the row, so nothing is said of a start.
+pub fn unsent(sheet::Job { worker, task, key, params, .. }: &sheet::Job) -> Value {
+    json!({
+        "job": null, "state": "unsent", "started": null, "exit_code": null, "stdout": null,
+        "outcome_digest": null, "worker": worker, "task": task, "key": key, "params": params,
+    })
 }
 
 /// Such rows may have been meant as jobs of their own.

@@ -41,8 +41,14 @@ impl<'a> Saver<'a> {
             true => output::progress_bar("fetching"),
             false => ProgressBar::hidden(),
         };
-        let saved =
-            collect::save(self.client, &mut job, &dir, (&self.last_progress, bar), self.stop).await;
+        let saved = collect::save(
+            self.client,
+            &mut job,
+            (&dir, &[]),
+            (&self.last_progress, bar),
+            self.stop,
+        )
+        .await;
         (job, Some(saved.map(|_| dir)))
     }
 }

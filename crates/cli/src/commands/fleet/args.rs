@@ -32,10 +32,11 @@ pub struct Patience {
 
 #[derive(Args)]
 pub struct Coordinator {
-    /// Move it to this worker, which should stay on and needs no tasks
-    pub worker: Option<String>,
+    /// Move it to one worker, or to three that take over from each other. They should stay on, and need no tasks
+    #[arg(value_name = "WORKER")]
+    pub workers: Vec<String>,
     /// Rebuild it there from every worker's keys, since its last host is gone for good
-    #[arg(long, requires = "worker")]
+    #[arg(long, requires = "workers")]
     pub recover: bool,
     /// Stop waiting for this worker's keys, which may then run again, or for this administrator. WORKER/TASK lets that task lack require_key there. May be repeated
     #[arg(long, value_name = "WORKER")]
@@ -103,6 +104,9 @@ pub enum Command {
         /// Let it end this long from now
         #[arg(long = "for", value_name = "TIME", value_parser = parse_duration)]
         lasts: Option<Duration>,
+        /// Instead, let their urgent jobs go before other people's. What they may run stays the same
+        #[arg(long, conflicts_with_all = ["workers", "tasks", "lasts"])]
+        urgent: bool,
         #[command(flatten)]
         patience: Patience,
     },
@@ -113,6 +117,9 @@ pub enum Command {
         /// Only the grant that names this worker
         #[arg(long)]
         worker: Option<String>,
+        /// Instead, take back what `allow --urgent` gave
+        #[arg(long, conflicts_with = "worker")]
+        urgent: bool,
         #[command(flatten)]
         patience: Patience,
     },
@@ -138,9 +145,20 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// Take a worker out of the fleet, which ends the grants that the fleet gave there
+    /// Make a pool, or set its members. A job that names it runs on whichever of them is free
+    Pool {
+        name: String,
+        #[arg(required = true, value_name = "WORKER")]
+        members: Vec<String>,
+        #[command(flatten)]
+        patience: Patience,
+    },
+    /// Take a worker or a pool out of the fleet, which ends the grants that the fleet gave there
     Remove {
         worker: String,
+        /// For a pool: give up its open jobs and the results that nobody has fetched
+        #[arg(long)]
+        give_up: bool,
         #[command(flatten)]
         patience: Patience,
     },

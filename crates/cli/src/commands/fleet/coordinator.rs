@@ -5,44 +5,77 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sealrun_protocol::coordinator::{Answer, Delay, Question, Status};
-use sealrun_protocol::fleet::{Edit, Fact, Kind, Origin};
-use serde_json::json;
+use sealrun_protocol::fleet::{Appointment, Edit, EditError, Fact, FactId, Kind, Origin};
+use sealrun_protocol::standby::HOSTS;
+use serde_json::{Value, json};
 
 use super::{Admin, UNCONFIRMED, args};
 use crate::{output, text};
 
 /// For the workers that are running to hand over or upload their keys.
 const BRIEFLY: Duration = Duration::from_secs(5);
-const PAUSE: Duration = Duration::from_millis(100);
+/// For three new hosts to become ready.
+pub(super) const SETTING_UP: Duration = Duration::from_secs(30);
+pub const PAUSE: Duration = Duration::from_millis(100);
+
+/// The appointment that [`Admin::check_move`] has found able to hand over.
+type Checked = Option<(FactId, Appointment)>;
 
 impl Admin<'_> {
     pub async fn coordinator(&mut self, args: args::Coordinator) -> Result<ExitCode> {
-        let args::Coordinator { worker, recover, without, wait } = args;
-        match &worker {
-            Some(worker) => self.appoint(worker, recover, wait).await?,
-            None => self.fleet.repair().await?,
+        let args::Coordinator { workers, recover, without, wait } = args;
+        match &workers[..] {
+            [] => self.fleet.repair().await?,
+            [worker] => {
+                let checked = self.check_move(worker, recover, wait).await?;
+                self.appoint(worker, recover, checked).await?;
+            }
+            _ => {
+                ensure!(workers.len() == HOSTS, EditError::NotThreeHosts);
+                self.fleet.repair().await?;
+                ensure!(
+                    !recover && self.fleet.roster().coordinators_address().is_some(),
+                    "name or recover the coordinator at one worker first, and then move it to three"
+                );
+                let checked = self.check_move(&workers[0], false, wait).await?;
+                for worker in &workers[1..] {
+                    self.check_move(worker, false, wait).await?;
+                }
+                match self.prepare_hosts(&workers, wait.unwrap_or(SETTING_UP)).await? {
+                    Some(name) => self.appoint(&name, false, checked).await?,
+                    None => return Ok(UNCONFIRMED.into()),
+                }
+            }
         }
         let is_task = |name: &String| name.split_once('/').is_some_and(|it| it.1 != "ticket");
-        let (tasks, workers): (Vec<_>, Vec<_>) = without.iter().cloned().partition(is_task);
+        let (tasks, waived): (Vec<_>, Vec<_>) = without.iter().cloned().partition(is_task);
         for (worker, task) in tasks.iter().filter_map(|name| name.split_once('/')) {
             self.excuse(worker, task).await?;
         }
-        if !workers.is_empty() {
-            self.waive(&workers).await?;
+        if !waived.is_empty() {
+            self.waive(&waived).await?;
         }
-        let has_changed = worker.is_some() || !without.is_empty();
+        let has_changed = !workers.is_empty() || !without.is_empty();
         let patience = wait.or(has_changed.then_some(BRIEFLY)).unwrap_or_default();
         let (began, is_open) = (Instant::now(), |it: &Status| it.delay.is_none());
-        let mut status = self.coordinators_status().await;
-        while !status.as_ref().is_some_and(is_open) && began.elapsed() < patience {
+        let (status, is_done) = loop {
+            let status = self.coordinators_status().await;
+            let mut is_done = status.as_ref().is_some_and(is_open);
+            if is_done {
+                self.retire_replaced_coordinators().await?;
+                let is_settled = self.settle_hosts().await?;
+                is_done = workers.len() != HOSTS || is_settled && self.are_hosts_ready().await;
+            }
+            if is_done || began.elapsed() >= patience {
+                break (status, is_done);
+            }
             tokio::time::sleep(PAUSE).await;
-            status = self.coordinators_status().await;
-        }
-        self.print_coordinator(status.as_ref())?;
+        };
+        self.print_coordinator(status.as_ref(), self.describe_hosts().await)?;
         if let Some(Status { delay: Some(Delay::Uploads(awaited)), .. }) = &status {
             self.note_earlier_holders(awaited);
         }
-        let is_late = wait.is_some() && !status.as_ref().is_some_and(is_open);
+        let is_late = wait.is_some() && !is_done;
         Ok(if is_late { UNCONFIRMED.into() } else { ExitCode::SUCCESS })
     }
 
@@ -95,8 +128,15 @@ impl Admin<'_> {
 
     /// Says which machine must stay on, if this worker is that one or there is none.
     pub fn note_coordinator(&self, worker: &str) {
+        let roster = self.fleet.roster();
+        let is_named = |&host: &_| roster.name_of(Kind::Worker, host) == Some(worker);
+        let is_one_of_three = roster.coordinators_hosts().map(|hosts| hosts.iter().any(is_named));
         match self.coordinators_name() {
-            Some(name) if name != worker => {}
+            Some(_) if is_one_of_three == Some(true) => output::note(text::line(&format!(
+                "{worker} is one of the coordinator's three hosts, and has its key. Replace it with \
+                 `sealrun fleet coordinator A B C`"
+            ))),
+            Some(name) if name != worker || is_one_of_three.is_some() => {}
             Some(_) => output::note(text::line(&format!(
                 "{worker} hosts the fleet's coordinator, so keep it running. While it is off, no require_key job \
                  starts, nobody joins and changes wait, and after 72 hours no job starts. \
@@ -119,7 +159,13 @@ impl Admin<'_> {
         }
     }
 
-    async fn appoint(&mut self, worker: &str, recover: bool, wait: Option<Duration>) -> Result<()> {
+    /// Whether the worker answers, and so does the coordinator that would hand over to it.
+    async fn check_move(
+        &mut self,
+        worker: &str,
+        recover: bool,
+        wait: Option<Duration>,
+    ) -> Result<Checked> {
         let found = self.find(worker).await;
         // A ticket that the last coordinator is known to have had is never needed for this.
         ensure!(
@@ -157,6 +203,10 @@ impl Admin<'_> {
                 Some(_) => {}
             }
         }
+        Ok(checked)
+    }
+
+    async fn appoint(&mut self, worker: &str, recover: bool, checked: Checked) -> Result<()> {
         // A host that was appointed since may have yet to fetch the keys, and could hand none over.
         let appoint = |edit: &mut Edit| match recover || edit.roster().appointment() == checked {
             true => edit.appoint_coordinator(worker, recover).map(|()| true),
@@ -170,11 +220,16 @@ impl Admin<'_> {
         if !self.fleet.roster().awaited_admins().is_empty() {
             self.fleet.repair().await?;
         }
+        self.tell_every_worker().await?;
+        self.note_coordinator(worker);
+        Ok(())
+    }
+
+    pub async fn tell_every_worker(&mut self) -> Result<()> {
         // Those that have been removed may have keys too, or may host the last coordinator.
         let workers = self.fleet.roster().parties(Kind::Worker);
         let workers = Vec::from_iter(workers.filter_map(|(_, worker)| worker.address()));
         self.client.confirm_roster(&mut self.fleet, &workers, None).await?;
-        self.note_coordinator(worker);
         Ok(())
     }
 
@@ -208,7 +263,7 @@ impl Admin<'_> {
         Ok(())
     }
 
-    fn print_coordinator(&self, status: Option<&Status>) -> Result<()> {
+    fn print_coordinator(&self, status: Option<&Status>, hosts: Vec<Value>) -> Result<()> {
         let (name, delay) = (self.coordinators_name(), status.and_then(|it| it.delay.as_ref()));
         let (state, sentence) = match (name, status, delay) {
             (None, ..) => ("none", self.silence()),
@@ -226,6 +281,7 @@ impl Admin<'_> {
         let all = json!({
             "coordinator": name,
             "state": state,
+            "hosts": hosts,
             "awaited": awaited,
             "waiting_for": delay.map(|_| &sentence),
         });

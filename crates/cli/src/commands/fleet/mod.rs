@@ -6,6 +6,8 @@ mod claims;
 mod coordinator;
 #[cfg(target_os = "linux")]
 mod enrol;
+mod hosts;
+mod pool;
 mod resume;
 mod status;
 
@@ -96,7 +98,14 @@ impl Admin<'_> {
                 }
                 if replace {
                     self.confirm(&self.all_workers(), Patience { wait: None }).await?;
-                    output::note(suspension(&person));
+                    output::note(match self.fleet.outcome() {
+                        Outcome::Left => format!(
+                            "until the coordinator has this, {person}'s old identity still works, and its \
+                             queued jobs can start. `sealrun fleet revoke {person}` stops both, but \
+                             cancels those jobs and this invitation"
+                        ),
+                        _ => suspension(&person),
+                    });
                 }
                 self.takes_away |= replace;
                 self.print_ticket(ticket, ttl, ("invitation", "join")).await
@@ -105,7 +114,15 @@ impl Admin<'_> {
                 let done = format!("revoked {person}; jobs that are running carry on");
                 self.restrict(|edit| edit.revoke(&person), patience, &done).await
             }
-            Command::Allow { to, workers, tasks, lasts, patience } => {
+            Command::Allow { to, urgent: true, patience, .. } => {
+                let done = format!("the urgent jobs of {to} go before other people's");
+                self.change(|edit| edit.allow_urgent(&to), patience, &done).await
+            }
+            Command::Disallow { to, urgent: true, patience, .. } => {
+                let done = format!("took --urgent back from {to}");
+                self.restrict(|edit| edit.disallow_urgent(&to), patience, &done).await
+            }
+            Command::Allow { to, workers, tasks, lasts, urgent: false, patience } => {
                 let grant = Grant { tasks, expires_ms: expiry(lasts), ..Grant::of_all(&to) };
                 let allow = |edit: &mut Edit| match workers.is_empty() {
                     true => edit.allow(grant.clone()),
@@ -117,7 +134,7 @@ impl Admin<'_> {
                 self.warn_if_idle(&to);
                 Ok(code)
             }
-            Command::Disallow { to, worker, patience } => {
+            Command::Disallow { to, worker, urgent: false, patience } => {
                 let done =
                     format!("took back from {to}; `sealrun fleet people` shows what is left");
                 self.restrict(|edit| edit.disallow(&to, worker.as_deref()), patience, &done).await
@@ -141,16 +158,30 @@ impl Admin<'_> {
                 let done = format!("{person} is not an administrator");
                 self.restrict(|edit| edit.dismiss(&person), patience, &done).await
             }
-            Command::Remove { worker, patience } => {
+            Command::Remove { worker, give_up, patience } => {
+                let pool = self.fleet.roster().pool_named(&worker);
+                ensure!(
+                    give_up || pool.is_none_or(|it| it.is_coordinator.is_some()),
+                    "nobody could fetch the results of {worker} afterwards. Once its users have \
+                     theirs, repeat this with --give-up"
+                );
                 self.edit(|edit| edit.remove_worker(&worker)).await?;
                 self.note_coordinator(&worker);
                 let named =
                     self.fleet.roster().parties(Kind::Worker).filter(|it| it.1.name == worker);
-                let named = named.filter_map(|(_, it)| Some((it.name.clone(), it.address()?)));
+                // A pool may be waiting for it, or about to give it a job.
+                let pools = self.fleet.roster().pools().map(|it| it.0).filter(|it| it.is_live());
+                let named = named
+                    .map(|it| it.1)
+                    .chain(pools)
+                    .filter_map(|it| Some((it.name.clone(), it.address()?)));
                 let code = self
                     .report(&Vec::from_iter(named), patience, &format!("removed {worker}"))
                     .await?;
                 Ok(self.unless_left(code))
+            }
+            Command::Pool { name, members, patience } => {
+                self.set_pool(&name, &members, patience).await
             }
             Command::Status { worker, patience } => self.status(worker, patience).await,
             Command::Coordinator(args) => self.coordinator(args).await,

@@ -39,6 +39,7 @@ impl Admin<'_> {
         let roster = self.fleet.roster();
         warn_if_sole_admin(roster);
         rows.iter().for_each(|worker| note_recovery(worker, roster));
+        rows.iter().for_each(super::pool::note_differing_tasks);
         let unused = self.unused_tickets();
         let all = json!({
             "fleet": self.fleet.name(),
@@ -90,7 +91,11 @@ impl Admin<'_> {
             json!({ "to": to, "worker": worker, "tasks": tasks, "expires": expires })
         };
         let grants = Vec::from_iter(grants.into_iter().map(grant));
-        let all = json!({ "people": people, "grants": grants, "current": self.fleet.is_current() });
+        let mut urgent = roster.urgent_names();
+        urgent.retain(|name| !revoked.contains(name));
+        let current = self.fleet.is_current();
+        let all =
+            json!({ "people": people, "grants": grants, "urgent": urgent, "current": current });
         crate::output::note("a grant with no worker or no tasks listed is for all of them");
         self.format.print(&all, || text::outline(&all))?;
         Ok(ExitCode::SUCCESS)

@@ -1,11 +1,11 @@
-//! What a user's commands commit: requests, cancels, and that a result was collected.
+//! What a user's commands commit: requests, and that a result was collected.
 
 use super::Transaction;
 use crate::{
     Error, Result,
     core::{Draft, Fact, Plan, Record},
 };
-use sealrun_protocol::{Address, JobId, job::Action};
+use sealrun_protocol::JobId;
 use std::mem;
 
 impl Transaction<'_> {
@@ -55,56 +55,6 @@ impl Transaction<'_> {
         let _ = self.let_requests_pass();
         self.state().wake();
         Ok(plan.jobs)
-    }
-
-    /// Also cancels this home's other requests for the same key and work, which are the same job.
-    /// Returns the one whose answer counts: a twin, if this one was turned away.
-    pub fn cancel(&mut self, job: JobId) -> Result<JobId> {
-        self.recall(job)?;
-        let keyed =
-            self.state().core.book().job(job).and_then(|it| Some((it.worker, it.key.clone()?)));
-        keyed.into_iter().try_for_each(|(worker, key)| self.recall_key(worker, &key))?;
-        let jobs = self.state().core.book().with_twins(job);
-        let answering = jobs.last().copied().unwrap_or(job);
-        self.cancel_all(jobs).map(|()| answering)
-    }
-
-    fn cancel_all(&mut self, mut jobs: Vec<JobId>) -> Result<()> {
-        jobs.retain(|job| self.state().core.book().is_open(*job));
-        self.commit(jobs.iter().map(|&job| Record::Job(job, Fact::Cancel)).collect())?;
-        let core = &mut self.state().core;
-        for job in jobs {
-            core.note_repeat(job);
-            core.track(job);
-        }
-        Ok(())
-    }
-
-    /// `spent_by` is the user's job that the worker has just named for the key.
-    pub fn cancel_key(
-        &mut self,
-        worker: Address,
-        key: String,
-        spent_by: Option<JobId>,
-    ) -> Result<JobId> {
-        self.recall_key(worker, &key)?;
-        spent_by.into_iter().try_for_each(|job| self.recall(job))?;
-        let (known, holder) = self.state().core.key_jobs(worker, &key).to_cancel(&key, spent_by);
-        self.cancel_all(known)?;
-        if let Some(job) = holder {
-            return Ok(job);
-        }
-        // A pending request from here may yet lose the key to another, so name the key itself.
-        // It must outlast any request that was left before it.
-        let lifetime_ms = Some(sealrun_protocol::limits::MAX_LIFETIME_MS);
-        // An earlier cancel that is over says nothing of a key that may have been freed since.
-        let draft = Draft {
-            key: Some(key),
-            lifetime_ms,
-            again: true,
-            ..Draft::new(worker, Action::CancelKey)
-        };
-        self.save(vec![draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
     }
 
     /// Commits [`super::State::seen`].

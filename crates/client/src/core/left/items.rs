@@ -1,6 +1,6 @@
 //! Sends items to a worker's mirrors, until a majority has each or cannot be had.
 
-use super::{NotLeft, Step};
+use super::{NotLeft, Sender, Step};
 use bytes::Bytes;
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{
@@ -88,6 +88,12 @@ impl Members {
         true
     }
 
+    pub fn tell(&self, sender: &mut Sender, now: Duration) {
+        let members = self.sets.last().cloned().unwrap_or_default();
+        let known = members.iter().filter_map(|it| self.keys.get(it).cloned()).collect();
+        sender.set_members(members, known, now);
+    }
+
     fn have_majority(&self, counts: impl Fn(&Address) -> bool) -> bool {
         !self.sets.is_empty() && self.sets.iter().all(|set| has_majority(set, &counts))
     }
@@ -106,6 +112,10 @@ impl Items {
         let (id, data) = (item.id(), codec::encode(item).into());
         let (answers, asked, tries, retry_at, is_held) = Default::default();
         self.0.push(Sent { id, data, step, jobs, answers, asked, tries, retry_at, is_held });
+    }
+
+    pub fn has(&self, job: JobId) -> bool {
+        self.0.iter().any(|sent| sent.jobs.contains(&job))
     }
 
     /// Stops sending the items that hold this job's request. Returns all their jobs.

@@ -3,33 +3,36 @@
 //! A request with large inputs takes three steps: it is announced, the inputs are stored, and then
 //! it is left itself. The worker is asked all the while, and its answer ends the attempt.
 
-mod inputs;
 mod items;
 mod plan;
+mod set;
 
-use super::{Book, Core, Entry, Event, Fact, Hint, Record, inquiry::Passage, peer::Peer};
-use inputs::Inputs;
+use super::{
+    Book, Core, Entry, Event, Fact, Hint, Record, inquiry::Passage, peer::Peer, sender::Sender,
+};
 use items::{Items, Members};
 use sealrun_protocol::{
     Address, Epoch, GrantId, Hash, JobId, Now, Rng,
     blob::Shape,
+    cancel_set::Reach,
     codec,
     handover::SetId,
-    job::Blob,
-    left::{Cover, Item, Letter, Limit, MAX_BLOBS, SignedWord, Wish},
-    limits::{BATCH_BYTES, MAX_LIFETIME_MS},
+    left::{COVER_BYTES_PER_BLOB, Cover, Item, Letter, Limit, MAX_BLOBS, SignedWord, Wish},
+    limits::{BATCH_BYTES, MAX_ENTRY_PAYLOAD_BYTES, MAX_LIFETIME_MS},
     mailbox::MailboxKey,
     message::Wait,
-    route::{LinkEvent, MirrorInfo},
+    route::MirrorInfo,
 };
-use sealrun_transfer::{answer::ReadPieces, replicator::Outgoing};
+use sealrun_transfer::replicator::Sessions;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 const ITEM_BYTES: usize = 2 * BATCH_BYTES;
+/// The rest of what a mirror takes is for keys, seals and signatures.
+const LARGEST_ITEM_BYTES: usize = MAX_ENTRY_PAYLOAD_BYTES - 8192;
+const ITEM_WISHES: usize = 256;
 /// Only the answer to an item names the members, who may change during an upload.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(2);
 
@@ -54,6 +57,8 @@ pub enum NotLeft {
     OtherGrant,
     /// The request could not be read from the home.
     Unreadable,
+    /// It does not fit in one item beside the list of its inputs' segments.
+    TooLarge,
 }
 
 /// The worker may have refused what was left, and the mirrors may have dropped or lost it. So a
@@ -78,7 +83,7 @@ pub(super) struct Leaving {
     held: BTreeSet<JobId>,
     items: Items,
     members: Members,
-    inputs: Option<Box<Inputs>>,
+    pub inputs: Option<Box<Sender>>,
     /// The last one, and when an upload next repeats it.
     announcement: Option<(Box<Item>, Duration)>,
     /// The set in which each job's last upload ended.
@@ -88,15 +93,32 @@ pub(super) struct Leaving {
 /// In the order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
+    /// A cancel waits for its set to be left.
+    Set,
     Cancel,
+    CancelQueued,
     Submit,
     Announce,
     Upload,
 }
 
+impl Step {
+    fn cancels(self) -> bool {
+        matches!(self, Self::Set | Self::Cancel | Self::CancelQueued)
+    }
+
+    fn to_cancel(entry: &Entry) -> Self {
+        if entry.cancels.reach() == Some(Reach::Queued) { Self::CancelQueued } else { Self::Cancel }
+    }
+}
+
 impl Leaving {
     pub fn is_idle(&self) -> bool {
         self.steps.is_empty()
+    }
+
+    pub fn is_uploading(&self, job: JobId) -> bool {
+        self.steps.get(&job) == Some(&Step::Upload)
     }
 
     pub fn timeout(&self) -> Option<Duration> {
@@ -124,7 +146,7 @@ impl Leaving {
         match step {
             Step::Upload => self.uploaded_in.insert(job, set) != Some(set) && !is_ok,
             Step::Submit => is_ok && self.uploaded_in.get(&job).is_some_and(|it| *it != set),
-            Step::Cancel | Step::Announce => false,
+            Step::Set | Step::Cancel | Step::CancelQueued | Step::Announce => false,
         }
     }
 
@@ -165,11 +187,16 @@ impl Leaving {
     /// The next item's wishes, all of one step, one epoch and one grant.
     fn pack(&mut self, book: &Book) -> Option<(Step, Vec<JobId>)> {
         let (step, mut jobs, mut bytes) = (self.due.first()?.0, Vec::new(), 0);
+        let mut blobs = 0;
         while let Some(&(_, _, job)) = self.due.first().filter(|next| next.0 == step) {
             let entry = book.job(job).filter(|_| step != Step::Announce);
+            let inputs = book.job(job).and_then(Entry::inputs).filter(|_| !step.cancels());
+            blobs += inputs.map_or(0, |it| it.0.blob_ids().len());
             bytes += entry.map_or(0, Entry::saved_bytes);
             let terms = |job| book.job(job).and_then(Entry::terms);
-            let is_full = bytes > ITEM_BYTES || jobs.len() == MAX_BLOBS;
+            let is_full = bytes + blobs * COVER_BYTES_PER_BLOB > ITEM_BYTES
+                || blobs > MAX_BLOBS
+                || jobs.len() == ITEM_WISHES;
             if jobs.first().is_some_and(|&first| is_full || terms(first) != terms(job)) {
                 break;
             }
@@ -233,44 +260,16 @@ impl Core {
         self.peers.get(&worker).is_some_and(|peer| peer.leaving.items.is_overdue())
     }
 
-    /// Takes an event of the bulk lane that is no part of a pull.
-    pub fn handle_bulk(&mut self, event: &LinkEvent, now: Now) {
-        self.bulk_was_up |= *event == LinkEvent::Up;
-        for (worker, peer) in &mut self.peers {
-            if let Some(inputs) = &mut peer.leaving.inputs {
-                inputs.handle_link(event, now.tick);
-                self.active.insert(*worker);
-            }
-        }
-    }
-
-    /// Whether to open the bulk lane, and pass its events to [`Core::handle_bulk`].
-    pub fn is_leaving_inputs(&self) -> bool {
-        self.peers.values().any(|peer| peer.leaving.inputs.is_some())
-    }
-
-    /// Pieces for the mirrors, which must leave in this order. Call it after [`Core::poll_command`].
-    pub fn poll_bulk(
-        &mut self,
-        open: impl Fn(&Blob) -> Option<Arc<dyn ReadPieces>>,
-        now: Now,
-    ) -> Option<Outgoing> {
-        let mut all = self.peers.values_mut().filter_map(|peer| peer.leaving.inputs.as_mut());
-        self.bulk_was_up.then(|| all.find_map(|inputs| inputs.poll(&open, now.tick)))?
-    }
-
-    /// When to call [`Core::poll_bulk`] again.
-    pub fn poll_bulk_timeout(&self) -> Option<Duration> {
-        let all = self.peers.values().filter_map(|peer| peer.leaving.inputs.as_ref());
-        all.filter_map(|inputs| inputs.timeout()).min().filter(|_| self.bulk_was_up)
-    }
-
     pub(super) fn begin_leaving(&mut self, job: JobId) {
         let Some(entry) = self.book.job_mut(job).filter(|it| !it.is_handed_over()) else { return };
-        let Some(Peer { leaving, mailbox, .. }) = self.peers.get_mut(&entry.worker) else { return };
+        let Some(Peer { leaving, mailbox, cancel_set, .. }) = self.peers.get_mut(&entry.worker)
+        else {
+            return;
+        };
         mailbox.note_asked(job);
         let step = match entry.inputs() {
-            _ if entry.cancel => Step::Cancel,
+            _ if cancel_set.holds_back(job, entry) => Step::Set,
+            _ if entry.cancel => Step::to_cancel(entry),
             _ if entry.made_ms.is_none() => return,
             Some(_) => Step::Announce,
             None => Step::Submit,
@@ -279,7 +278,7 @@ impl Core {
             entry.not_left = None;
             leaving.begin(job, entry, step);
             self.active.insert(entry.worker);
-            if step == Step::Cancel {
+            if step.cancels() {
                 leaving.withdraw(job, &self.book);
             }
         }
@@ -291,7 +290,7 @@ impl Core {
         if !leaving.is_idle() && leaving.members.learn(word) {
             leaving.items.note(word);
             let Leaving { inputs, members, .. } = leaving;
-            inputs.iter_mut().for_each(|inputs| inputs.set_members(members, now.tick));
+            inputs.iter_mut().for_each(|inputs| members.tell(inputs, now.tick));
             self.active.insert(worker);
         }
     }
@@ -308,9 +307,18 @@ impl Core {
         let is_off = peer.absent || peer.is_silent(now.tick);
         let Leaving { items, members, inputs, .. } = &mut peer.leaving;
         let mut ended = items.take_ended(members);
-        ended.extend(inputs.iter().flat_map(|inputs| inputs.ended()));
+        for (job, is_kept) in inputs.iter().flat_map(|inputs| inputs.ended()) {
+            ended.push((
+                job,
+                Step::Upload,
+                is_kept.then_some(()).ok_or(NotLeft::Full(Limit::Room)),
+            ));
+        }
         for (job, step, result) in ended {
-            self.end_step(job, step, result, now);
+            match step {
+                Step::Set => self.end_part((worker, job), result, now),
+                _ => self.end_step(job, step, result, now),
+            };
         }
         if is_off && self.next_may_be_refused(worker) {
             self.advance_search(worker, now);
@@ -319,6 +327,10 @@ impl Core {
             && self.peers[&worker].leaving.items.has_room()
             && !(self.is_searching(worker) && self.next_may_be_refused(worker))
         {
+            if self.peers[&worker].leaving.due.first().is_some_and(|due| due.0 == Step::Set) {
+                let Some(()) = self.advance_set(worker, now) else { break };
+                continue;
+            }
             let leaving = &mut self.peers.get_mut(&worker)?.leaving;
             let Some((step, mut jobs)) = leaving.pack(&self.book) else { break };
             let mut gate = self.inquiries.gate(&self.book, now);
@@ -336,7 +348,7 @@ impl Core {
     /// A worker records nothing of a cancel that it answers with "not now", but a left request outlasts
     /// its restart. One from a key without a grant is not put off, but turned away.
     fn is_next_cancel_put_off(&self, worker: Address) -> bool {
-        let next = self.peers[&worker].leaving.due.first().filter(|it| it.0 == Step::Cancel);
+        let next = self.peers[&worker].leaving.due.first().filter(|it| it.0.cancels());
         next.and_then(|it| self.book.job(it.2))
             .is_some_and(|it| matches!(it.hint, Some(Hint::NotNow(why)) if why != Wait::NoGrant))
     }
@@ -345,7 +357,7 @@ impl Core {
     /// the worker has turned it away.
     fn next_may_be_refused(&self, worker: Address) -> bool {
         self.peers[&worker].leaving.due.first().is_some_and(|&(step, _, job)| {
-            step != Step::Cancel
+            !step.cancels()
                 && self
                     .book
                     .job(job)
@@ -354,7 +366,7 @@ impl Core {
     }
 
     fn seal_item(&mut self, worker: Address, step: Step, jobs: Vec<JobId>, now: Now) -> Option<()> {
-        let cancels = step == Step::Cancel;
+        let cancels = step.cancels();
         let (lifetime_ms, blobs, epoch, grant) = Default::default();
         let keys = (!cancels).then(Vec::new);
         let mut cover = Cover { worker, lifetime_ms, blobs, cancels, epoch, grant, keys };
@@ -376,6 +388,14 @@ impl Core {
             let (wish, lifetime_ms) = match (step, own) {
                 (Step::Cancel, Some((_, signed))) => (Wish::Cancel(signed), MAX_LIFETIME_MS),
                 (Step::Cancel, None) => (Wish::CancelId(job), MAX_LIFETIME_MS),
+                (Step::CancelQueued, Some((_, signed))) => {
+                    (Wish::CancelQueued(signed), MAX_LIFETIME_MS)
+                }
+                // Its set has said all that there is to say.
+                (Step::CancelQueued, None) => {
+                    self.end_step(job, step, Ok(()), now);
+                    continue;
+                }
                 (_, None) => continue,
                 (_, Some((request, signed))) => (
                     match step {
@@ -390,8 +410,17 @@ impl Core {
                 self.end_step(job, step, Err(why), now);
                 continue;
             }
-            let blob = entry.inputs().filter(|_| !cancels).map(|(blob, _)| blob);
-            cover.blobs.extend(blob.map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
+            let blobs =
+                entry.inputs().filter(|_| !cancels).map_or_else(Vec::new, |it| it.0.blobs());
+            if entry.saved_bytes() + blobs.len() * COVER_BYTES_PER_BLOB > LARGEST_ITEM_BYTES
+                && !blobs.is_empty()
+            {
+                self.end_step(job, step, Err(NotLeft::TooLarge), now);
+                continue;
+            }
+            cover
+                .blobs
+                .extend(blobs.iter().map(|blob| (blob.id, Shape { len: blob.len }.pieces())));
             let age_ms =
                 entry.made_ms.filter(|_| !cancels).map(|ms| now.wall_ms.saturating_sub(ms));
             cover.lifetime_ms = cover.lifetime_ms.max(steady(lifetime_ms + age_ms.unwrap_or(0)));
@@ -407,7 +436,19 @@ impl Core {
             wishes.push(wish);
             sealed.push(job);
         }
-        let keys = &self.book.worker(worker).filter(|_| !wishes.is_empty())?.keys;
+        let item = self.make_item(cover, wishes, *sealed.first()?)?;
+        let leaving = &mut self.peers.get_mut(&worker)?.leaving;
+        leaving.items.add(&item, step, sealed);
+        if step == Step::Announce {
+            leaving.announcement = Some((item.into(), now.tick + ANNOUNCE_EVERY));
+        }
+        Some(())
+    }
+
+    /// The home notes the item under `job`.
+    fn make_item(&mut self, cover: Cover, wishes: Vec<Wish>, job: JobId) -> Option<Item> {
+        let worker = cover.worker;
+        let keys = &self.book.worker(worker)?.keys;
         // A command that is repeated makes the same items, which the mirrors then keep and charge for
         // once. The seed covers all that is sealed, and the mailbox key makes it secret.
         let mailbox = MailboxKey::new(&self.identity, worker);
@@ -415,13 +456,8 @@ impl Core {
         let seed = Hash::labelled("sealrun/1/letter/seed", &[&codec::encode(&letter)]);
         let item =
             Item::new(&self.identity, keys, cover, letter.wishes, &mut Rng::derived(seed)).ok()?;
-        self.save(Record::Job(sealed[0], Fact::Item(item.id())));
-        let leaving = &mut self.peers.get_mut(&worker)?.leaving;
-        leaving.items.add(&item, step, sealed);
-        if step == Step::Announce {
-            leaving.announcement = Some((item.into(), now.tick + ANNOUNCE_EVERY));
-        }
-        Some(())
+        self.save(Record::Job(job, Fact::Item(item.id())));
+        Some(item)
     }
 
     fn end_step(
@@ -432,7 +468,7 @@ impl Core {
         now: Now,
     ) -> Option<()> {
         let entry = self.book.job_mut(job)?;
-        let leaving = &mut self.peers.get_mut(&entry.worker)?.leaving;
+        let Peer { leaving, uploads, .. } = self.peers.get_mut(&entry.worker)?;
         // A cancel or the worker's answer may have come meanwhile.
         (leaving.steps.get(&job) == Some(&step)).then_some(())?;
         if leaving.must_start_again(job, step, result.is_ok()) {
@@ -443,10 +479,14 @@ impl Core {
             (Ok(()), Step::Announce) => {
                 leaving.begin(job, entry, Step::Upload);
                 let Leaving { inputs, members, .. } = leaving;
-                let mut new = || Inputs::new(self.identity.clone(), entry.worker, self.rng.fork());
-                let inputs = inputs.get_or_insert_with(|| new().into());
-                inputs.set_members(members, now.tick);
-                inputs.start(job, entry.inputs()?.0, now.tick);
+                let inputs = inputs.get_or_insert_with(|| {
+                    let mut sessions = Sessions::new(self.identity.clone(), self.rng.fork());
+                    sessions.left_for = Some(entry.worker);
+                    Sender::new(sessions).into()
+                });
+                members.tell(inputs, now.tick);
+                inputs.set(job, entry.spool()?, entry.inputs()?.0.blobs(), now.tick);
+                uploads.sender.iter_mut().for_each(|sender| sender.stop(job));
                 return Some(());
             }
             (Ok(()), Step::Upload) => {
@@ -455,11 +495,16 @@ impl Core {
             }
             (Ok(()), Step::Submit) => Some(Fact::Left),
             (Ok(()), Step::Cancel) => Some(Fact::CancelLeft),
+            (Ok(()), Step::CancelQueued) => Some(Fact::QueuedCancelLeft),
+            (Ok(()), Step::Set) => {
+                leaving.begin(job, entry, Step::to_cancel(entry));
+                return Some(());
+            }
             (Err(_), _) => None,
         };
         leaving.end(job, entry);
         entry.not_left = result.err().map(|why| match why {
-            NotLeft::Full(_) if entry.left && step != Step::Cancel => NotLeft::Unconfirmed,
+            NotLeft::Full(_) if entry.left && !step.cancels() => NotLeft::Unconfirmed,
             why => why,
         });
         if fact.is_some() {
@@ -505,6 +550,7 @@ impl NotLeft {
             Self::Full(_) | Self::Unconfirmed => "left_quota",
             Self::Expired | Self::Misdated => "bad_ttl",
             Self::Unreadable => "bad_file",
+            Self::TooLarge => "too_large",
         }
     }
 }
@@ -532,6 +578,7 @@ impl std::fmt::Display for NotLeft {
                     "this machine's clock has gone back by days since it last reached the worker, which \
                      may therefore call this expired. Repeat the command once the worker is on",
                 ),
+                Self::TooLarge => return f.write_str("its parameters are too long for inputs of this size; pass them as files"),
                 Self::Expired => return f.write_str("its --ttl is over"),
                 Self::Full(Limit::Room) => return f.write_str("they have too little room"),
                 Self::Full(Limit::Account) => return f.write_str(

@@ -144,8 +144,17 @@ impl Replica {
         entry.keys[0] = Address(Hash::labelled("sealrun/1/fleet/founder", &[&secret.0]).0);
         roster.insert(party, Fact::Party(entry));
         let (head, rank, host) = Default::default();
-        let membership =
-            Membership { fleet, fleet_name, party, reader_key, admins, head, rank, host };
+        let membership = Membership {
+            fleet,
+            fleet_name,
+            party,
+            reader_key,
+            admins,
+            head,
+            rank,
+            host,
+            is_pool: None,
+        };
         let mut replica = Self::new(membership, founder, Saved { roster, ..Saved::default() }, rng);
         replica.begin_log();
         replica.with_secret(Some(secret))

@@ -25,6 +25,10 @@ const STUCK: Duration = Duration::from_secs(60);
 const PING_DELAYING_BYTES: usize = 6 << 10;
 /// More than this fills packets by itself.
 const FULL_PACKET_BYTES: usize = 64 << 10;
+/// A peer link gathers as many messages in far less time than a party does.
+const PEER_LINGER_SHARE: u32 = 5;
+/// Attachments are of no use before their keys, which follow a commit later and can share their packet.
+const ATTACHMENT_LINGERS: u32 = 8;
 const CONGESTED_BYTES: usize = 512 << 10;
 
 pub struct Connection {
@@ -43,6 +47,8 @@ pub struct Connection {
     greeting: Option<Message>,
     greeting_due: bool,
     go_aheads_due: u8,
+    /// Its queue has only attachments.
+    awaits_keys: bool,
     is_straggler: bool,
     last_word: Duration,
     unanswered_since: Option<Duration>,
@@ -117,6 +123,7 @@ impl Connection {
             last_heard: now.tick,
             last_progress: now.tick,
             taken_bytes: 0,
+            awaits_keys: false,
             is_straggler: false,
             last_word: now.tick,
             unanswered_since: None,
@@ -154,12 +161,27 @@ impl Connection {
         self.last_heard
     }
 
-    /// Until when a party's messages should wait for others. A welcome never does.
+    /// Until when its messages should wait for others, if a party's wait for `linger`. A welcome never does.
     pub fn lingers_until(&self, linger: Duration) -> Option<Duration> {
-        let is_party = self.party().is_some_and(|party| !party.is_own_mirror());
+        let linger = match &self.kind {
+            Kind::Party(party) if party.is_own_mirror() => return None,
+            Kind::Party(_) if self.awaits_keys => linger * ATTACHMENT_LINGERS,
+            Kind::Party(_) => linger,
+            Kind::Inbound(_) | Kind::Outbound(_) => linger / PEER_LINGER_SHARE,
+        };
         let is_urgent = self.greeting_due || self.go_aheads_due > 0;
         let may_wait = !is_urgent && (1..FULL_PACKET_BYTES).contains(&self.queue.bytes());
-        (is_party && may_wait).then(|| self.last_progress + linger)
+        may_wait.then(|| self.last_progress + linger)
+    }
+
+    /// The item is about to be queued. Returns whether it ends a wait for keys.
+    pub(super) fn note_queued(&mut self, item: &Item) -> bool {
+        let awaited = self.awaits_keys && self.queue.bytes() > 0;
+        self.awaits_keys = (awaited || self.queue.bytes() == 0)
+            && self.queue.bytes() + item.bytes() < FULL_PACKET_BYTES
+            && self.party().is_some()
+            && item.is_attachments();
+        awaited && !self.awaits_keys
     }
 
     /// Whether its queue is long enough to delay what joins it.

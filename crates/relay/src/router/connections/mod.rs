@@ -292,8 +292,11 @@ impl Connections {
             self.count_drop(DropReason::QueueFull);
             return false;
         }
+        let ends_wait = connection.note_queued(&item);
         if !std::mem::replace(&mut connection.awake, true) {
             connection.last_progress = now.tick;
+            self.outputs.push_back(Output::Wake(id));
+        } else if ends_wait {
             self.outputs.push_back(Output::Wake(id));
         }
         let may_pause = now.tick < connection.last_progress + PAUSE && connection.may_pause(&item);

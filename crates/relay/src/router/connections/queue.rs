@@ -115,6 +115,12 @@ impl Item {
         }
     }
 
+    pub fn is_attachments(&self) -> bool {
+        let Self::Packet(Packet { to, data, .. }) = self else { return false };
+        matches!(&to[..], [(Route::Back { .. }, head)] if !data.is_empty()
+            && matches!(Envelope::decode(head), Ok(Envelope::Attachments)))
+    }
+
     fn weight(&self) -> usize {
         let Self::Packet(Packet { lane: Lane::Control, to, data, .. }) = self else { return 1 };
         match to.first().filter(|(_, head)| Envelope::is_reply(head)) {

@@ -24,20 +24,33 @@ pub enum Call {
     SetMirrors(Vec<PublicKeys>, Vec<PublicKeys>),
     /// Which of them the lab runs itself. No mirror is told to fetch from another before this.
     SetLabsOwn(Vec<Address>),
+    /// For a pool, before any other call. It then hears which inputs are `Gone`.
+    LeaveInputsOnMirrors,
     /// Where the relay says that its mirrors are, and which are up.
     SetNodes(Vec<MirrorInfo>),
     /// The journal has seen a mirror restart, and its disk may be older than it was.
     Ping,
     /// This mirror has forgotten the journal, so nothing that it has said of the blobs holds.
     Doubt(Address),
-    /// From now on the blob is kept whole on this disk and on a quorum of the mirrors. It
-    /// is repeated after each start. Answer: `Kept` or `Lost`.
-    Keep(Purpose, Blob),
-    /// The same, for a blob that a client has yet to upload. Harmless to repeat. Whoever has the
-    /// sealed pieces may supply them, since each is checked against the request.
-    Expect(JobId, Blob),
-    /// The mirrors have the pieces of an upload, in this [tray](sealrun_protocol::left::tray).
-    Left(BlobId, Address),
+    /// From now on each blob is kept whole on this disk and on a quorum of the mirrors. It
+    /// is repeated after each start. Answer: one `Kept` or `Lost` for them all.
+    Keep(Purpose, Vec<Blob>),
+    /// The same, for blobs that this user has yet to store on the mirrors, or has left in their tray
+    /// there. Harmless to repeat. Answer, meanwhile: `Lacking`.
+    Expect(JobId, Address, Vec<Blob>),
+    /// This segment is about to be sealed. It goes to the holders of the job's others.
+    Join(JobId, BlobId),
+    /// Keeps a segment of an unfinished job on a quorum, whether or not this disk has it. One that
+    /// `is_early` is sent last. Answer: `Segment`.
+    KeepSegment {
+        job: JobId,
+        blob: Blob,
+        is_early: bool,
+    },
+    /// Pulls what this disk lacks of a segment. Its tree is not `Kept` before that.
+    Complete(BlobId),
+    /// These are the blobs of the result that waits for room on the mirrors, if any. Answer: `GiveWay`.
+    QueueForRoom(Vec<Blob>),
     /// From the mirrors if need be. Answer: `Unpacked`, `UnpackLater` or `Outgrown`.
     Unpack(Unpack),
     /// Fetches pieces of another worker's blob. Harmless to repeat. Answer: `Borrowed`.
@@ -46,10 +59,9 @@ pub enum Call {
     GiveBack(JobId, BlobId),
     /// Finds a job's files in a result's listing. Answer: `Listed`.
     List(JobId, Payload, Box<Pick>),
-    /// Stops an upload. This disk keeps its copy, and the mirrors keep theirs until `DropStrays`.
-    /// Answer: `Strays`.
+    /// Nobody needs this input for now. Its copies stay, and none is made.
     Park(BlobId),
-    /// Likewise, but deletes this disk's copy.
+    /// Deletes it from this disk too. The mirrors' copies stay until `DropStrays`.
     Evict(BlobId),
     /// The audiences that may download the blob, from this disk and from the mirrors. The first is
     /// that of the job's own user, and must be there.
@@ -64,7 +76,7 @@ pub enum Call {
     /// datagrams that take it to the mirrors take it to the client too.
     Push(BlobId, Route),
     /// A keyed result awaits its user. Unless it is delivered soon, every member gets a copy.
-    Uncollected(BlobId),
+    Uncollected(Vec<BlobId>),
     Delivered(BlobId),
     /// Deletes a blob, here and on the mirrors. It must follow a commit that shows nobody needs it.
     Forget(BlobId),
@@ -101,6 +113,8 @@ pub enum Event {
     Unreadable(BlobId),
     /// An [`Operation::Load`] has ended, after any event that it caused.
     Loaded(BlobId),
+    /// Likewise for one blob of an [`Operation::Verify`].
+    Verified(BlobId),
     /// The blobs on the disk, with the bytes of each that is an upload.
     Found(Vec<(BlobId, Option<u64>)>),
     Stored {
@@ -126,8 +140,8 @@ pub enum Output {
     /// To a user's pull.
     Answer(Answer),
     Disk(Operation),
-    /// With the blob, if the payload is one. Answer: [`Event::Unpacked`].
-    Unpack(Unpack, Option<Arc<Stored>>),
+    /// With the payload's blobs, or their copy. Answer: [`Event::Unpacked`].
+    Unpack(Unpack, Vec<Arc<Stored>>),
 }
 
 impl Unpack {
@@ -145,16 +159,19 @@ impl Call {
         }
     }
 
-    /// The blob whose files it needs.
-    pub(super) fn blob(&self) -> Option<BlobId> {
+    /// The blobs whose files it needs.
+    pub(super) fn blobs(&self) -> Vec<BlobId> {
         match self {
-            Self::Keep(_, blob) | Self::Expect(_, blob) => Some(blob.id),
-            Self::Unpack(unpack) => unpack.payload.blob().map(|blob| blob.id),
-            Self::Borrow(borrow) => Some(borrow.copy),
-            Self::Forget(id) | Self::Park(id) | Self::Evict(id) | Self::GiveBack(_, id) => {
-                Some(*id)
+            Self::Keep(_, blobs) | Self::Expect(.., blobs) => {
+                blobs.iter().map(|it| it.id).collect()
             }
-            _ => None,
+            Self::Unpack(unpack) => unpack.payload.blob_ids(),
+            Self::KeepSegment { blob, .. } => vec![blob.id],
+            Self::Borrow(borrow) => vec![borrow.copy],
+            Self::Forget(id) | Self::Park(id) | Self::Evict(id) | Self::GiveBack(_, id) => {
+                vec![*id]
+            }
+            _ => Vec::new(),
         }
     }
 }

@@ -1,11 +1,11 @@
-//! Blobs that this disk is pulling: uploads from their clients, repairs from the mirrors, and loans.
+//! Blobs that this disk is pulling: uploads, repairs and loans.
 
-use super::Output;
+use super::{Output, inputs::Lane};
 use crate::blobs::{
     Operation,
     operations::{Check, Store},
 };
-use sealrun_protocol::{BlobId, Rng, blob::Shape};
+use sealrun_protocol::{Address, BlobId, Rng, blob::Shape};
 use sealrun_transfer::{
     download::{Arrival, Batch, Download, Shared},
     pieces::Pieces,
@@ -13,7 +13,6 @@ use sealrun_transfer::{
 };
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
     sync::Arc,
     time::Duration,
 };
@@ -28,7 +27,9 @@ struct Fill {
     shape: Shape,
     check: Check,
     stored: Arc<Stored>,
-    has_stored: bool,
+    /// Of an upload.
+    lane: Option<Lane>,
+    is_pulling: bool,
     /// When it began, or last stored anything.
     moved_at: Duration,
     poll_at: Option<Duration>,
@@ -48,13 +49,28 @@ impl Fills {
     }
 
     pub fn repairs(&self) -> impl Iterator<Item = BlobId> {
-        self.all.iter().filter(|(_, fill)| !fill.download.takes_offers).map(|(&id, _)| id)
+        self.all.iter().filter(|(_, fill)| fill.lane.is_none()).map(|(&id, _)| id)
     }
 
-    /// The size of the blobs that are making progress.
-    pub fn moving_pieces(&self, now: Duration) -> u32 {
-        let moving = self.all.values().filter(|fill| now < fill.moved_at + STALLED_AFTER);
-        moving.map(|fill| fill.shape.pieces()).sum()
+    pub fn is_pulling(&self, id: BlobId) -> bool {
+        self.all.get(&id).is_some_and(|fill| fill.is_pulling)
+    }
+
+    /// The pieces of each upload that is being pulled, and is making progress.
+    pub fn moving_in(&self, lane: Lane, now: Duration) -> impl Iterator<Item = u32> {
+        let own = self.all.values().filter(move |fill| fill.is_pulling && fill.lane == Some(lane));
+        own.filter(move |fill| now < fill.moved_at + STALLED_AFTER).map(|fill| fill.shape.pieces())
+    }
+
+    pub fn set_lane(&mut self, id: BlobId, lane: Option<Lane>) {
+        self.all.entry(id).and_modify(|fill| fill.lane = lane);
+    }
+
+    pub fn pull_from(&mut self, id: BlobId, mirrors: impl Iterator<Item = Address>, now: Duration) {
+        if let Some(fill) = self.all.get_mut(&id).filter(|fill| !fill.is_pulling) {
+            mirrors.for_each(|mirror| fill.download.add_source(mirror, false, now));
+            (fill.is_pulling, fill.poll_at) = (true, AT_ONCE);
+        }
     }
 
     pub fn start(
@@ -71,7 +87,8 @@ impl Fills {
             shape,
             check,
             stored,
-            has_stored: false,
+            lane: None,
+            is_pulling: false,
             moved_at: now,
             poll_at: AT_ONCE,
         };
@@ -115,12 +132,11 @@ impl Fills {
     pub fn advance(&mut self, outputs: &mut VecDeque<Output>, now: Duration) {
         let is_due = |fill: &Fill| fill.poll_at.is_some_and(|at| at <= now);
         for (&id, fill) in self.all.iter_mut().filter(|(_, fill)| is_due(fill)) {
-            let Fill { download, shape, check, stored, has_stored, poll_at, .. } = fill;
+            let Fill { download, shape, check, stored, poll_at, .. } = fill;
             while let Some(batch) = download.poll_batch() {
-                let begins_upload = !mem::replace(has_stored, true) && download.takes_offers;
                 let (shape, transfer) = (*shape, download.transfer);
                 let (check, stored) = (check.clone(), stored.clone());
-                let store = Store { id, shape, transfer, batch, check, stored, begins_upload };
+                let store = Store { id, shape, transfer, batch, check, stored };
                 outputs.push_back(Output::Disk(Operation::Store(store.into())));
             }
             let commands = download.poll_commands(&mut self.shared, now);

@@ -58,12 +58,9 @@ impl Manager {
                 let blob = reader.and_then(|reader| self.readable(read.pull.blob, reader));
                 return self.outputs.push_back(Output::Answer(read.answer(blob)));
             }
-            Message::Offer(id) => {
-                self.offers.put(id, from);
-                self.fills.handle(Arrival::Offer(from), |it| it.blob == id, self.now);
-                return self.go_on(id);
-            }
-            Message::Taken(_) | Message::Push(..) => return,
+            Message::Offer(id) => return self.handle_offer(id),
+            Message::Push(id, index) => return self.handle_push(id, index, data),
+            Message::Taken(_) => return,
         };
         self.fills.handle(arrival, |it| it.transfer == ticket.transfer, self.now);
     }
@@ -75,10 +72,11 @@ impl Manager {
 
     fn handle_report(&mut self, mirror: Address, report: &Report) {
         let unread = self.replicator.unread_on(mirror);
-        let strays = self.replicator.handle_report(mirror, report, self.now);
+        let mut strays = self.replicator.handle_report(mirror, report, self.now);
         if self.replicator.unread_on(mirror) < unread {
             self.emit(BlobEvent::Reread(self.replicator.reread_by()));
         }
+        strays.retain(|id| !self.entries.contains_key(id));
         for holding in &report.holdings {
             self.note_copies(holding.blob);
             self.go_on(holding.blob);
@@ -90,11 +88,13 @@ impl Manager {
 
     fn note_copies(&mut self, id: BlobId) {
         let is_new_result =
-            |it: &&mut Entry| !it.is_input && (it.blob.is_none() || !it.waiting.is_empty());
+            |it: &&mut Entry| !it.is_input && (it.blob.is_none() || it.is_awaited());
         let Some(entry) = self.entries.get_mut(&id).filter(is_new_result) else { return };
         let copied = self.replicator.copied_pieces(id);
-        if copied > entry.most_copied && self.now >= self.said_copying_at + Duration::from_secs(1) {
-            (entry.most_copied, self.said_copying_at) = (copied, self.now);
+        let has_grown = copied > entry.most_copied;
+        entry.most_copied = entry.most_copied.max(copied);
+        if has_grown && self.now >= self.said_copying_at + Duration::from_secs(1) {
+            self.said_copying_at = self.now;
             self.emit(BlobEvent::Copying);
         }
     }

@@ -3,12 +3,13 @@
 //! They are neither mirrored nor served. The worker repeats each call until it is answered, and
 //! that is what brings a transfer back after a fault of the disk.
 
-use super::{BlobEvent, Manager, Operation, Output};
+use super::{BlobEvent, Check, Manager, Operation, Output};
 use sealrun_archive::Error;
-use sealrun_protocol::{Address, BlobId, JobId, blob::Shape, job::Blob};
+use sealrun_protocol::{Address, BlobId, JobId, blob::Shape, job::Blob, limits::PIECE_BYTES};
 use sealrun_transfer::{
     download::{Batch, Download},
     pieces::{Pieces, covers, subtract},
+    sequence::Sequence,
     stored::Stored,
     wire::Pass,
 };
@@ -25,16 +26,16 @@ pub struct Lender {
 #[derive(Clone, Debug)]
 pub struct Borrow {
     pub job: JobId,
-    /// What this disk calls its copy. The lender chose the blob's own ID, which may be anything.
+    /// What this disk calls its copy. The lender chose the blobs' own IDs, which may be anything.
     pub copy: BlobId,
-    pub blob: Blob,
+    pub blobs: Vec<Blob>,
     pub lender: Lender,
-    /// None, to learn which ones the disk has.
+    /// By their numbers in the blobs' [`Sequence`]. None, to learn which ones the disk has.
     pub pieces: Pieces,
 }
 
 pub struct Loan {
-    blob: Blob,
+    blobs: Vec<Blob>,
     lender: Lender,
     stored: Arc<Stored>,
     /// `None` while the disk is being asked.
@@ -46,9 +47,9 @@ pub struct Loan {
 }
 
 impl Manager {
-    pub(super) fn borrow(&mut self, Borrow { job, copy, blob, lender, pieces }: Borrow) {
+    pub(super) fn borrow(&mut self, Borrow { job, copy, blobs, lender, pieces }: Borrow) {
         let loan = self.loans.entry(copy).or_insert_with(|| Loan {
-            blob: blob.clone(),
+            blobs: blobs.clone(),
             lender: lender.clone(),
             stored: self.shelf.put(copy),
             held: None,
@@ -58,8 +59,8 @@ impl Manager {
         if loan.held.is_none() {
             self.outputs.push_back(Output::Disk(Operation::Load(copy, loan.stored.clone())));
         }
-        if (&loan.blob, &loan.lender) != (&blob, &lender) {
-            (loan.blob, loan.lender) = (blob, lender);
+        if (&loan.blobs, &loan.lender) != (&blobs, &lender) {
+            (loan.blobs, loan.lender) = (blobs, lender);
             self.fills.stop(copy);
         }
         loan.wants.insert(job, Some(pieces));
@@ -120,12 +121,14 @@ impl Manager {
         if lacking.is_empty() {
             return;
         } else if !self.fills.contains(copy) {
-            let (Loan { blob, lender, stored, .. }, transfer) = (&*loan, self.rng.u64());
+            let (Loan { blobs, lender, stored, .. }, transfer) = (&*loan, self.rng.u64());
             let Lender { worker, mirrors, pass } = lender;
-            let mut download = Download::with_pass(*pass, *worker, blob.id, blob.len, transfer);
+            let sequence = Arc::new(Sequence::of(blobs));
+            let mut download = Download::with_pass(*pass, *worker, sequence.clone(), transfer);
             mirrors.iter().for_each(|&mirror| download.add_source(mirror, false, self.now));
             download.add_source(*worker, true, self.now);
-            let (shape, check) = (Shape { len: blob.len }, (self.checker)(blob));
+            let shape = Shape { len: u64::from(sequence.pieces()) * PIECE_BYTES as u64 };
+            let check = check_each(sequence, blobs.iter().map(self.checker).collect());
             self.fills.start(copy, download, shape, check, stored.clone(), self.now);
             loan.asked.clear();
         }
@@ -133,6 +136,17 @@ impl Manager {
         loan.asked.extend(lacking.iter().cloned());
         self.fills.want(copy, lacking);
     }
+}
+
+fn check_each(sequence: Arc<Sequence>, checks: Vec<Check>) -> Check {
+    Arc::new(move |pieces| {
+        let mut bad = Vec::new();
+        for (blob, own) in sequence.sort(pieces) {
+            let first = sequence.pieces_of(blob).start;
+            bad.extend(checks[blob](&own)?.into_iter().map(|index| first + index));
+        }
+        Ok(bad)
+    })
 }
 
 /// The pieces of a batch that were bad, or why it could not be stored.

@@ -5,10 +5,15 @@
 
 mod event;
 mod fills;
+mod groups;
+mod inputs;
 mod link;
 mod loans;
+mod passing;
 mod progress;
 mod results;
+mod segments;
+mod unpacks;
 mod upkeep;
 
 pub use event::{Call, Event, Output, Unpack};
@@ -16,13 +21,7 @@ pub use loans::{Borrow, Lender};
 
 use super::{BlobEvent, Check, Operation, Purpose, Shelf};
 use fills::Fills;
-use lru::LruCache;
-use sealrun_protocol::{
-    Address, BlobId, Identity, JobId, PublicKeys, Rng,
-    blob::Shape,
-    job::{Blob, Payload},
-    route::Route,
-};
+use sealrun_protocol::{Address, BlobId, Identity, JobId, PublicKeys, Rng, blob::Shape, job::Blob};
 use sealrun_transfer::{
     answer::Pulls,
     piece_file::SLOT_BYTES,
@@ -34,20 +33,17 @@ use sealrun_transfer::{
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque, btree_map},
     mem,
-    num::NonZero,
     sync::Arc,
     time::Duration,
 };
 use upkeep::Upkeep;
-
-/// An offer may come before the request that names its blob.
-const REMEMBERED_OFFERS: NonZero<usize> = NonZero::new(1024).unwrap();
 
 pub struct Manager {
     identity: Arc<Identity>,
     shelf: Shelf,
     checker: fn(&Blob) -> Check,
     entries: BTreeMap<BlobId, Entry>,
+    groups: BTreeMap<Purpose, groups::Group>,
     loans: BTreeMap<BlobId, loans::Loan>,
     /// They may be named before their blob has an entry.
     readers: BTreeMap<BlobId, Readers>,
@@ -59,12 +55,9 @@ pub struct Manager {
     upkeep: Upkeep,
     /// Nothing is sent before that, or the first connection would seem to have lost it.
     was_up: bool,
-    /// Where to pull each upload from, and to say that it is complete.
-    offers: LruCache<BlobId, Route>,
-    /// Where on the mirrors each upload is that was left there.
-    trays: LruCache<BlobId, Address>,
-    /// Those that wait for their turn to be pulled.
-    to_fetch: VecDeque<BlobId>,
+    intake: inputs::Intake,
+    /// Only in a pool.
+    passing: Option<passing::Passing>,
     /// Blobs that the mirrors can repair.
     to_repair: BTreeSet<BlobId>,
     /// Blobs whose files are being deleted, with the calls that must wait for that.
@@ -85,10 +78,13 @@ pub struct Manager {
     returning: BTreeMap<BlobId, u64>,
     said_returning: Option<u64>,
     said_full: bool,
+    said_give_way: bool,
     said_copying_at: Duration,
     /// `None` until the present members have been counted.
     said_short: Option<usize>,
     outputs: VecDeque<Output>,
+    /// Tells this process's requests to read a segment from an earlier one's.
+    run: Option<u64>,
     rng: Rng,
     now: Duration,
 }
@@ -106,10 +102,14 @@ struct Entry {
     is_input: bool,
     /// It is a job's input, even if an earlier run of the worker took the upload.
     feeds_job: bool,
+    /// An accepted job may rely on it.
+    was_kept: bool,
     /// It has lacked pieces since its last unpacking began.
     was_incomplete: bool,
-    /// It is an upload that has been stopped.
+    /// It is an input that nobody needs for now.
     parked: bool,
+    /// While it is one of an unfinished job's.
+    segment: Option<segments::Segment>,
     /// Jobs that await `Kept` or `Lost`.
     waiting: Vec<Purpose>,
     unpacks: Vec<Unpack>,
@@ -121,11 +121,12 @@ struct Entry {
     has_unread: bool,
     /// An [`Operation::Load`] is trying them again.
     is_loading: bool,
+    verification: inputs::Verification,
     /// When the mirrors were last asked because this disk lacks it.
     missed_at: Option<Duration>,
     /// The most pieces that the present members have had between them.
     most_copied: usize,
-    /// It is a job's result, and no quorum has had all of it yet.
+    /// It is all of a job's result, and no quorum has had all of it yet.
     is_new_result: bool,
     /// In the last [`BlobEvent::Copied`].
     said_copied: u32,
@@ -146,6 +147,7 @@ impl Manager {
             shelf,
             checker,
             entries: BTreeMap::new(),
+            groups: BTreeMap::new(),
             loans: BTreeMap::new(),
             readers: BTreeMap::new(),
             access: Arc::default(),
@@ -154,9 +156,8 @@ impl Manager {
             pulls: Pulls::default(),
             upkeep: Upkeep::new(now),
             was_up: false,
-            offers: LruCache::sparse(REMEMBERED_OFFERS),
-            trays: LruCache::sparse(REMEMBERED_OFFERS),
-            to_fetch: VecDeque::new(),
+            intake: Default::default(),
+            passing: None,
             to_repair: BTreeSet::new(),
             removing: BTreeMap::new(),
             members: Vec::new(),
@@ -169,9 +170,11 @@ impl Manager {
             returning: BTreeMap::new(),
             said_returning: None,
             said_full: false,
+            said_give_way: false,
             said_copying_at: now,
             said_short: None,
             outputs: VecDeque::new(),
+            run: None,
             rng,
             now,
         }
@@ -190,7 +193,7 @@ impl Manager {
                 self.handle_loan_held(id, held)
             }
             Event::Held(id, Contents { held, has_unread }) => {
-                if self.entries.get(&id).is_some_and(|entry| entry.upload || entry.parked) {
+                if self.entries.get(&id).is_some_and(|entry| entry.is_input || entry.feeds_job) {
                     let count: usize = held.iter().map(|range| range.len()).sum();
                     self.emit(BlobEvent::Received(id, (count * SLOT_BYTES) as u64));
                 }
@@ -202,6 +205,9 @@ impl Manager {
                 entry.local.get_or_insert_default();
             }),
             Event::Loaded(id) => _ = self.entries.entry(id).and_modify(|it| it.is_loading = false),
+            Event::Verified(id) => {
+                self.update(id, |entry| entry.verification = inputs::Verification::EndedAt(now))
+            }
             Event::Found(found) => self.sweep(found),
             Event::Stored { id, transfer, .. } if !self.fills.is_current(id, transfer) => {}
             Event::Stored { id, batch, bad, .. } if self.loans.contains_key(&id) => {
@@ -224,7 +230,7 @@ impl Manager {
         self.replicator.place_blobs(now);
         self.announce();
         self.start_repairs();
-        self.fetch_left();
+        self.advance_inputs();
         if self.was_up {
             self.fills.advance(&mut self.outputs, now);
         }
@@ -241,7 +247,7 @@ impl Manager {
     pub fn poll_output(&mut self, now: Duration) -> Option<Output> {
         self.outputs.pop_front().or_else(|| {
             let step = self.was_up.then(|| self.replicator.poll_step(now))??;
-            let find = |id| Some(self.shelf.get(id)? as _);
+            let find = |id| self.shelf.to_send(id);
             Some(Output::Dispatch(Outgoing::new(step, find, self.sessions.clone())))
         })
     }
@@ -253,43 +259,35 @@ impl Manager {
     }
 
     fn handle_call(&mut self, call: Call) {
-        if let Some(deferred) = call.blob().and_then(|id| self.removing.get_mut(&id)) {
+        let removed = call.blobs().into_iter().find(|id| self.removing.contains_key(id));
+        if let Some(deferred) = removed.and_then(|id| self.removing.get_mut(&id)) {
             return deferred.push(call);
         }
         match call {
             Call::SetMirrors(members, former) => self.set_mirrors(members, former),
             Call::SetLabsOwn(mirrors) => self.replicator.set_labs_own(mirrors),
+            Call::LeaveInputsOnMirrors => self.passing = Some(Default::default()),
             Call::Ping => self.ping(),
             Call::Doubt(_) if self.entries.is_empty() => {}
             Call::Doubt(mirror) => self.handle_restart(mirror),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
-            Call::Keep(Purpose::Retained, blob) => _ = self.adopt(blob, false),
-            Call::Keep(purpose, blob) => self.keep(purpose, blob, false),
-            Call::Expect(job, blob) => self.keep(Purpose::Inputs(job), blob, true),
+            Call::Keep(Purpose::Retained, blobs) => {
+                blobs.iter().for_each(|blob| self.end_segment(blob.id));
+                blobs.into_iter().for_each(|blob| _ = self.adopt(blob, false))
+            }
+            Call::Keep(purpose, blobs) => self.keep(purpose, blobs, None),
+            Call::Expect(job, user, blobs) => self.expect(job, user, blobs),
+            Call::Join(job, id) => self.replicator.families.join(id, job),
+            Call::KeepSegment { job, blob, is_early } => self.keep_segment(job, blob, is_early),
+            Call::Complete(id) => self.complete_segment(id),
+            Call::QueueForRoom(blobs) => self.replicator.queue_for_room(&blobs, self.now),
             Call::Borrow(borrow) => self.borrow(*borrow),
             Call::GiveBack(job, copy) => self.give_back(job, copy),
             Call::List(job, payload, pick) => {
-                let id = pick.copy.or(payload.blob().map(|blob| blob.id));
-                let stored = id.and_then(|id| self.shelf.get(id));
+                let stored = self.stored(&payload, pick.copy);
                 self.outputs.push_back(Output::Disk(Operation::Find(job, payload, pick, stored)));
             }
-            Call::Unpack(unpack) if let Some(copy) = unpack.copy() => {
-                self.outputs.push_back(Output::Unpack(unpack, self.shelf.get(copy)));
-            }
-            Call::Unpack(unpack) => match &unpack.payload {
-                Payload::Inline(_) => self.outputs.push_back(Output::Unpack(unpack, None)),
-                Payload::Blob(blob) => match self.adopt(blob.clone(), false) {
-                    Some(id) => self.update(id, |entry| entry.unpacks.push(unpack)),
-                    None => self.emit(not_unpacked(unpack.job)),
-                },
-            },
-            Call::Left(id, tray) => {
-                if self.trays.put(id, tray).is_none() {
-                    // It may have begun with its client as the only source.
-                    self.stop_filling(id);
-                    self.go_on(id);
-                }
-            }
+            Call::Unpack(unpack) => self.unpack(unpack),
             Call::Park(id) => self.park(id),
             Call::Evict(id) => self.evict(id),
             Call::SetReaders(id, readers) => {
@@ -309,7 +307,7 @@ impl Manager {
             }
             Call::SetAccess(access) => self.access = access,
             Call::Push(id, client) => self.replicator.pushes.add(id, client, self.now),
-            Call::Uncollected(id) => _ = self.upkeep.uncollected.entry(id).or_insert(self.now),
+            Call::Uncollected(blobs) => self.await_collection(blobs),
             Call::Delivered(id) => {
                 self.replicator.pushes.remove(id);
                 self.upkeep.uncollected.remove(&id);
@@ -335,26 +333,15 @@ impl Manager {
         let in_use: Vec<_> = self.replicator.mirrors().collect();
         self.sessions.set_mirrors([members, former].concat(), &in_use);
         // Each begins again with the new sources, since a former member drops what it has passed on.
-        let pulled = self.repairs().chain(self.trays.iter().map(|(&id, _)| id));
+        let uploads = self.entries.iter().filter(|(_, it)| it.upload).map(|(&id, _)| id);
+        let pulled = self.repairs().chain(uploads.filter(|&id| self.fills.is_pulling(id)));
         Vec::from_iter(pulled).into_iter().for_each(|id| self.stop_filling(id));
         self.await_settling();
     }
 
-    fn keep(&mut self, purpose: Purpose, blob: Blob, upload: bool) {
-        match self.adopt(blob, upload) {
-            Some(id) => self.update(id, |entry| {
-                entry.waiting.retain(|&other| other != purpose);
-                entry.waiting.push(purpose);
-                entry.feeds_job |= matches!(purpose, Purpose::Inputs(_));
-                entry.is_new_result |= matches!(purpose, Purpose::Result(_));
-            }),
-            None => self.emit(BlobEvent::Lost(purpose)),
-        }
-    }
-
     /// Makes sure that the blob has an entry. `None` if it is malformed, or its ID is another's.
     fn adopt(&mut self, blob: Blob, upload: bool) -> Option<BlobId> {
-        let (id, count) = (blob.id, Shape::of(&blob).ok()?.pieces());
+        let (id, count) = (blob.id, Shape::of_any(&blob).ok()?.pieces());
         if !self.entries.contains_key(&id) {
             let stored = self.shelf.put(id);
             self.insert(id, count, stored.clone(), false);
@@ -365,8 +352,10 @@ impl Manager {
         let is_same = **entry.blob.get_or_insert_with(|| blob.clone().into()) == blob;
         if is_same && mem::take(&mut entry.parked) {
             self.replicator.track(id, count, false, self.now);
+            entry.verification = inputs::Verification::Due;
         }
         entry.is_input |= upload && is_same;
+        entry.was_kept |= !upload;
         entry.upload |= upload && is_same && !entry.is_whole();
         is_same.then_some(id)
     }
@@ -384,14 +373,17 @@ impl Manager {
             upload: false,
             is_input: false,
             feeds_job: false,
+            was_kept: false,
             was_incomplete: false,
             parked: false,
+            segment: None,
             waiting: Vec::new(),
             unpacks: Vec::new(),
             is_faulty: false,
             failed_stores: 0,
             has_unread: false,
             is_loading: false,
+            verification: inputs::Verification::Due,
             missed_at: None,
             most_copied: 0,
             is_new_result: packing,
@@ -427,33 +419,25 @@ impl Manager {
 
     /// Another copy of the worker may have accepted a job with these inputs, which only a commit rules out.
     fn park(&mut self, id: BlobId) {
-        self.stop(id);
-        self.emit(BlobEvent::Strays(vec![id]));
-    }
-
-    fn evict(&mut self, id: BlobId) {
-        self.park(id);
-        self.delete_here(id);
-    }
-
-    fn forget(&mut self, id: BlobId) {
-        self.stop(id);
-        self.replicator.forget(id, self.now);
-        self.delete_here(id);
-    }
-
-    fn stop(&mut self, id: BlobId) {
+        self.end_passing(id);
         self.settle(id);
         self.stop_filling(id);
         self.returning.remove(&id);
         self.replicator.untrack(id);
+        self.intake.remove(id);
         if let Some(entry) = self.entries.get_mut(&id) {
             (entry.parked, entry.upload, entry.is_new_result) = (true, false, false);
-            entry.waiting.clear();
+            mem::take(&mut entry.waiting).into_iter().for_each(|purpose| self.dissolve(purpose));
         }
     }
 
-    fn delete_here(&mut self, id: BlobId) {
+    fn forget(&mut self, id: BlobId) {
+        self.evict(id);
+        self.replicator.forget(id, self.now);
+    }
+
+    fn evict(&mut self, id: BlobId) {
+        self.park(id);
         self.readers.remove(&id);
         self.upkeep.uncollected.remove(&id);
         for unpack in self.entries.remove(&id).into_iter().flat_map(|entry| entry.unpacks) {
@@ -479,6 +463,20 @@ impl Manager {
 }
 
 impl Entry {
+    fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() || self.segment.as_ref().is_some_and(|it| !it.is_early)
+    }
+
+    /// As against a segment of a tree, which has no hashes of its own.
+    fn is_one_blob(&self) -> bool {
+        self.blob.as_ref().is_some_and(|blob| !blob.chunks.is_empty())
+    }
+
+    /// Whether the disk has said what it has.
+    fn is_known(&self) -> bool {
+        self.local.is_some() && self.verification != inputs::Verification::Running
+    }
+
     fn missing_bytes(&self) -> u64 {
         let held: usize = self.local.iter().flat_map(Pieces::iter).map(|range| range.len()).sum();
         ((self.count as usize).saturating_sub(held) * SLOT_BYTES) as u64

@@ -1,27 +1,28 @@
 //! What a blob's state calls for: answering jobs, and filling the disk.
 
 use super::{BlobEvent, Call, Manager, Operation, Output, Purpose, Unpack, not_unpacked};
-use bytes::Bytes;
 use sealrun_archive::Error;
 use sealrun_protocol::{BlobId, blob::Shape, timers::REVIEW_EVERY};
 use sealrun_transfer::{
-    download::{Arrival, Batch, Download},
+    download::{Batch, Download},
     pieces::covers,
-    wire::Message,
+    wire::MAX_PUSHED_PIECES,
 };
-use std::io::ErrorKind;
+use std::{io::ErrorKind, mem};
 
 /// Repairs at once, apart from those that a job is waiting for.
 const REPAIRS: usize = 4;
-/// No further left input is begun while this much is being pulled. A client paces its uploads, but
-/// mirrors would send a whole sheet's at once, and overflow the relay's queue for the worker.
-const LEFT_PIECES: u32 = 64;
 /// After so many failures in a row, a repair may need a new file.
 const FAILED_STORES: u32 = 5;
 
 impl Manager {
     /// Does whatever a blob's state now allows.
     pub(super) fn go_on(&mut self, id: BlobId) {
+        if self.is_passing(id) {
+            return self.watch_passing(id);
+        }
+        self.end_passing(id);
+        self.resume_supply(id);
         self.follow_result(id);
         let can_regain = !self.chunks_to_regain(id).is_empty();
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.parked) else { return };
@@ -29,43 +30,38 @@ impl Manager {
             return;
         }
         let (is_whole, now) = (entry.is_whole(), self.now);
-        entry.was_incomplete = !is_whole || entry.was_incomplete && entry.unpacks.is_empty();
+        entry.was_incomplete |= !is_whole;
         if is_whole {
-            (entry.upload, entry.missed_at) = (false, None);
+            (entry.upload, entry.was_kept, entry.missed_at) = (false, true, None);
             self.returning.remove(&id);
         } else if !entry.upload && entry.missed_at.is_none() {
             entry.missed_at = Some(now);
             self.replicator.survey(id, now);
         }
         let status = self.replicator.status(id);
-        if status.kept && !entry.upload {
-            for purpose in entry.waiting.drain(..) {
-                if let Purpose::Result(job) = purpose {
-                    let holders = BlobEvent::Holders(job, self.replicator.holders(id));
-                    self.outputs.push_back(Output::Worker(holders));
-                }
-                self.outputs.push_back(Output::Worker(BlobEvent::Kept(purpose)));
-            }
-        }
-        self.replicator.set_awaited(id, !entry.waiting.is_empty() || self.recounting.is_some());
+        self.update_groups(id);
+        let entry = self.entries.get_mut(&id).expect("it was there just now");
+        self.replicator.set_awaited(
+            id,
+            entry.is_awaited() || entry.segment.is_some() || self.recounting.is_some(),
+        );
         if status.refused && entry.is_input && !entry.waiting.is_empty() {
             self.outputs.push_back(Output::Worker(BlobEvent::Refused(id)));
         }
         if let Some(unsettled) = self.unsettled.as_mut().filter(|_| status.kept) {
             unsettled.remove(&id);
         }
+        if entry.segment.is_some() {
+            return self.watch_segment(id, status);
+        }
         let patience_over = entry.missed_at.is_some_and(|at| now >= at + REVIEW_EVERY);
         if is_whole {
-            let unpack = |unpack| Output::Unpack(unpack, Some(entry.stored.clone()));
-            self.outputs.extend(entry.unpacks.drain(..).map(unpack));
-            let taken = |client| Output::Send(Message::Taken(id).to(client, Bytes::new()));
-            self.outputs.extend(self.offers.pop(&id).map(taken));
+            mem::take(&mut entry.unpacks).into_iter().for_each(|unpack| self.unpack(unpack));
             self.stop_filling(id);
-        } else if entry.upload && self.trays.contains(&id) && !self.offers.contains(&id) {
-            if !self.fills.contains(id) && !self.to_fetch.contains(&id) {
-                self.to_fetch.push_back(id);
-            }
-        } else if entry.upload || (status.recoverable && !entry.unpacks.is_empty()) {
+            self.note_whole(id, status.kept);
+        } else if entry.upload {
+            self.await_supply(id);
+        } else if status.recoverable && !entry.unpacks.is_empty() {
             self.fill(id);
         } else if status.recoverable {
             self.returning.insert(id, entry.missing_bytes());
@@ -94,58 +90,57 @@ impl Manager {
         }
     }
 
-    pub(super) fn fetch_left(&mut self) {
-        while !self.to_fetch.is_empty()
-            && self.fills.moving_pieces(self.now) < LEFT_PIECES
-            && let Some(id) = self.to_fetch.pop_front()
-        {
-            self.fill(id);
-        }
-    }
-
     pub(super) fn repairs(&self) -> impl Iterator<Item = BlobId> {
         self.fills.repairs().filter(|id| !self.loans.contains_key(id))
     }
 
-    fn fill(&mut self, id: BlobId) {
+    pub(super) fn fill(&mut self, id: BlobId) {
+        self.open_fill(id);
+        self.fills.pull_from(id, self.replicator.mirrors(), self.now);
+    }
+
+    /// It takes only pushed pieces, until it is given sources.
+    pub(super) fn open_fill(&mut self, id: BlobId) {
         let Some(entry) = self.entries.get(&id).filter(|it| !it.is_faulty) else { return };
         let (Some(blob), Some(held), false) = (&entry.blob, &entry.local, self.fills.contains(id))
         else {
             return;
         };
-        let tray = self.trays.peek(&id).copied().filter(|_| entry.upload);
-        let (worker, shape) = (tray.unwrap_or(self.identity.address()), Shape { len: blob.len });
+        let (worker, shape) = (self.identity.address(), Shape { len: blob.len });
         let mut download = Download::new(&self.identity, worker, id, blob.len, self.rng.u64());
-        download.takes_offers = entry.upload;
-        if !entry.upload || tray.is_some() {
-            self.replicator.mirrors().for_each(|it| download.add_source(it, false, self.now));
+        if entry.upload && entry.count > MAX_PUSHED_PIECES {
+            download.expect_growth();
         }
-        // Whole chunks, since their hashes are checked as they pass.
+        // Whole chunks, if their hashes are checked as they pass.
         let chunks = (0..shape.chunks()).map(|chunk| shape.pieces_of(chunk));
         let mut wanted = self.chunks_to_regain(id);
-        if wanted.is_empty() {
+        if blob.chunks.is_empty() {
+            wanted.extend(held.gaps(&(0..entry.count)));
+        } else if wanted.is_empty() {
             wanted.extend(chunks.filter(|chunk| !covers(held, chunk.clone())));
         }
         download.want(wanted.into_iter().collect(), Vec::new());
         self.fills.start(id, download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
-        if let Some(&client) = self.offers.peek(&id) {
-            self.fills.handle(Arrival::Offer(client), |it| it.blob == id, self.now);
-        }
+        self.fills.set_lane(id, self.lane_of(id));
     }
 
     pub(super) fn handle_stored(&mut self, id: BlobId, batch: Batch, bad: Result<Vec<u32>, Error>) {
+        let is_false = match &bad {
+            Ok(bad) => self.intake.note_batch(id, bad.len() == batch.pieces.len()),
+            Err(error) => matches!(error, Error::Mismatch(_)),
+        };
         match bad {
+            _ if is_false && self.entries[&id].upload && !self.entries[&id].was_kept => {
+                tracing::warn!(blob = %id, "an input does not match its request");
+                self.give_up(id);
+                self.forget(id);
+            }
             Ok(bad) => {
                 self.entries.entry(id).and_modify(|entry| entry.failed_stores = 0);
                 if self.fills.handle_stored(id, batch, &bad, self.now) {
                     self.stop_filling(id);
                     self.go_on(id);
                 }
-            }
-            Err(Error::Mismatch(_)) if self.entries[&id].upload => {
-                tracing::warn!(blob = %id, "a blob does not match its signed hashes");
-                self.give_up(id);
-                self.evict(id);
             }
             Err(error) => {
                 tracing::warn!(blob = %id, %error, "cannot store a blob yet");
@@ -178,10 +173,7 @@ impl Manager {
         match result {
             Ok(true) => self.emit(BlobEvent::Unpacked { job, result: Ok(()) }),
             // Reading it has shown damage, so this waits for the repair.
-            Ok(false)
-                if unpack.copy().is_none()
-                    && unpack.payload.blob().is_some_and(|blob| self.has_lacked(blob.id)) =>
-            {
+            Ok(false) if unpack.copy().is_none() && self.has_lacked(&unpack.payload) => {
                 self.handle_call(Call::Unpack(unpack));
             }
             Ok(false) => self.emit(BlobEvent::UnpackLater(job, "they cannot be read".into())),
@@ -192,14 +184,8 @@ impl Manager {
         }
     }
 
-    /// The repair may be over before the failed unpacking has cleared its folder.
-    fn has_lacked(&self, id: BlobId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.was_incomplete || !entry.is_whole())
-    }
-
     pub(super) fn stop_filling(&mut self, id: BlobId) {
         self.to_repair.remove(&id);
-        self.to_fetch.retain(|other| *other != id);
         self.fills.stop(id);
     }
 
@@ -210,9 +196,11 @@ impl Manager {
         self.settle(id);
         self.stop_filling(id);
         if let Some(entry) = self.entries.get_mut(&id) {
-            let lost = entry.waiting.drain(..).map(BlobEvent::Lost);
+            let waiting = mem::take(&mut entry.waiting);
+            let lost = waiting.iter().copied().map(BlobEvent::Lost);
             let unpacks = entry.unpacks.drain(..).map(|unpack| not_unpacked(unpack.job));
             self.outputs.extend(lost.chain(unpacks).map(Output::Worker));
+            waiting.into_iter().for_each(|purpose| self.dissolve(purpose));
         }
     }
 
@@ -255,6 +243,10 @@ impl Manager {
         let returning = self.returning.values().sum();
         if self.swept && self.said_returning.replace(returning) != Some(returning) {
             self.emit(BlobEvent::Returning(returning));
+        }
+        if self.said_give_way != self.replicator.must_give_way() {
+            self.said_give_way ^= true;
+            self.emit(BlobEvent::GiveWay(self.said_give_way));
         }
         if self.said_full == self.refused.is_empty() {
             self.said_full ^= true;

@@ -10,7 +10,7 @@ impl Manager {
     pub(super) fn follow_result(&mut self, id: BlobId) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         let status = self.replicator.status(id);
-        let is_awaited = entry.is_new_result || !entry.is_input && !entry.waiting.is_empty();
+        let is_awaited = entry.is_new_result || !entry.is_input && entry.is_awaited();
         match is_awaited && status.refused && !status.kept {
             true => self.refused.insert(id),
             false => self.refused.remove(&id),

@@ -24,7 +24,7 @@ const COLLECTED_WITHIN: Duration = Duration::from_secs(5);
 const PIECE_COLLECTED_WITHIN: Duration = Duration::from_millis(13);
 
 pub struct Upkeep {
-    /// The keyed results that get a spare copy unless they are collected, and since when each waits.
+    /// The keyed results that get a spare copy unless they are collected, and when.
     pub uncollected: BTreeMap<BlobId, Duration>,
     /// Blobs whose files could not be deleted, each with when to try again.
     unremoved: VecDeque<(Duration, BlobId)>,
@@ -75,6 +75,12 @@ impl Manager {
         self.upkeep.retry_soon(self.now);
     }
 
+    pub(super) fn await_collection(&mut self, blobs: Vec<BlobId>) {
+        let count: u32 = blobs.iter().filter_map(|id| Some(self.entries.get(id)?.count)).sum();
+        let due = self.now + COLLECTED_WITHIN + PIECE_COLLECTED_WITHIN * count;
+        blobs.into_iter().for_each(|id| _ = self.upkeep.uncollected.entry(id).or_insert(due));
+    }
+
     pub(super) fn upkeep_at(&self) -> Duration {
         let Upkeep { retry_at, review_at, list_at, .. } = self.upkeep;
         let timers =
@@ -119,7 +125,7 @@ impl Manager {
     }
 
     pub(super) fn ping(&mut self) {
-        if let Some(&any) = self.entries.keys().next() {
+        if let Some((&any, _)) = self.entries.iter().find(|(_, entry)| !entry.parked) {
             (self.upkeep.pinged_at, self.upkeep.pings) = (self.now, self.upkeep.pings + 1);
             self.replicator.survey(any, self.now);
         }
@@ -132,11 +138,7 @@ impl Manager {
             upkeep.audit_at = now + AUDIT_EVERY;
             self.replicator.audit(now);
         }
-        let is_late = |id: &BlobId, since: &mut Duration| {
-            let count = self.entries.get(id).map_or(0, |entry| entry.count);
-            now >= *since + COLLECTED_WITHIN + PIECE_COLLECTED_WITHIN * count
-        };
-        for (id, _) in upkeep.uncollected.extract_if(.., is_late) {
+        for (id, _) in upkeep.uncollected.extract_if(.., |_, due| now >= *due) {
             self.replicator.set_spare(id, true, now);
         }
         let is_due =
@@ -149,10 +151,15 @@ impl Manager {
             self.sessions.close(mirror);
             self.handle_restart(mirror);
         }
+        self.review_supplies();
+        self.review_passing();
         let is_result = |id: &BlobId| {
-            self.entries[id].waiting.iter().all(|purpose| matches!(purpose, Purpose::Result(_)))
+            self.entries[id]
+                .waiting
+                .iter()
+                .all(|purpose| matches!(purpose, Purpose::Result(_) | Purpose::Tree(..)))
         };
-        let results = Vec::from_iter(self.refused.iter().copied().filter(is_result));
+        let mut results = Vec::from_iter(self.refused.iter().copied().filter(is_result));
         if !results.is_empty() {
             let inputs = self
                 .entries
@@ -161,10 +168,13 @@ impl Manager {
             self.replicator
                 .overdraw(&results, inputs.map(|it| it.count).fold(0, u32::saturating_add));
         }
+        // Their own jobs make room among segments.
+        results.retain(|id| self.entries[id].segment.is_none());
         self.replicator.make_room_among(&results, now);
         // The others' answers show that a holder is silent, and not the line.
         let troubled = self.entries.iter().filter(|(id, entry)| {
-            let is_awaited = !entry.waiting.is_empty() || !entry.unpacks.is_empty();
+            let is_short = entry.segment.is_some() && self.replicator.short().contains(id);
+            let is_awaited = is_short || !entry.waiting.is_empty() || !entry.unpacks.is_empty();
             !entry.upload && (is_awaited || self.fills.contains(**id))
         });
         for id in Vec::from_iter(troubled.map(|(&id, _)| id)) {

@@ -40,6 +40,8 @@ impl<D: Disk> Worker<D> {
                 Some(Answer::NotNow(Delay::Journal))
             }
             Question::Log(offer) => self.answer_about_log(caller.user, offer)?.map(Answer::Log),
+            Question::Host(report) => Some(self.answer_host(caller.user, report)),
+            Question::Readiness => self.readiness(caller.user),
             _ => self.coordinate(caller.user, &call)?,
         };
         if let Some(answer) = answer {

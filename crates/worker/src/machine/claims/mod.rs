@@ -15,7 +15,7 @@ pub use requests::Ruling;
 use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Active};
 use crate::{
     Config,
-    claimant::{Claimant, Draft, Event, Ledger, Usage, Wait, families},
+    claimant::{Claimant, Draft, Event, Ledger, Lineage, Usage, Wait, families},
     coordinator::{Coordinator, View},
     state::{Phase, claims, ledger::KeyHome, record::Record},
 };
@@ -475,6 +475,10 @@ impl<D: Disk> Ledger for Worker<D> {
         let twins = self.twins(key);
         let most = |most, twin| Ok(self.usage_of(twin)?.max(most));
         twins.into_iter().try_fold(Usage::Unknown, most)
+    }
+
+    fn lineages(&mut self, key: Family) -> Result<Vec<Lineage>> {
+        self.twins(key).into_iter().filter_map(|twin| self.lineage_of(twin).transpose()).collect()
     }
 
     fn has_forgotten(&self) -> bool {

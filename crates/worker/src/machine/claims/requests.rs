@@ -104,7 +104,8 @@ impl<D: Disk> Worker<D> {
             }
         }
         let is_used = self.claims().parked.verdict.take().is_some_and(|it| it.is_used);
-        if is_used {
+        // If this worker has spent it, its journal has gone back, perhaps to before a replacement that ran.
+        if is_used || rival == Some(self.identity.address()) {
             return self.note_settled(key);
         }
         self.claims().claimant.settle(key);

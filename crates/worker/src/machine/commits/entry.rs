@@ -47,7 +47,8 @@ pub fn encode(
 ) -> Result<Entry, DecodeError> {
     let mut by_client = BTreeMap::<_, Vec<_>>::new();
     for record in &*records {
-        if let Record::Ended(job, outcome, None) = record
+        if let Record::Ended(job, outcome, blobs) = record
+            && blobs.is_empty()
             && let Some(stored) = Stored::of(outcome)?
         {
             let client = waiting(*job).filter(|_| outcome.body.len() >= LEAST_FORWARDED_BYTES);
@@ -96,8 +97,11 @@ pub fn decode(seq: u64, bytes: &[u8]) -> Result<Vec<Record>, DecodeError> {
             stored.entry = seq;
         } else if let Record::Attached { job, key, start } = *record {
             let sealed = attachments.get(start as usize..).ok_or_else(malformed)?;
-            *record =
-                Record::Ended(job, attachment::open(&key, sealed).ok_or_else(malformed)?, None);
+            *record = Record::Ended(
+                job,
+                attachment::open(&key, sealed).ok_or_else(malformed)?,
+                Vec::new(),
+            );
         }
     }
     Ok(records)

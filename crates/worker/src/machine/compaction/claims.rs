@@ -20,9 +20,13 @@ impl<D: Disk> Worker<D> {
         if known.is_uncollected() && self.state.grant_of(caller.user).is_some() {
             self.record(Record::Claim(job, Claim::Lapsing))?;
         }
-        self.effects
-            .extend(self.state.blobs.get(&job).copied().map(Call::Delivered).map(Effect::Blobs));
-        Ok(())
+        self.mark_blobs_delivered(job);
+        self.pass_on_collection(job)
+    }
+
+    pub(in crate::machine) fn mark_blobs_delivered(&mut self, job: JobId) {
+        let blobs = self.state.blobs.get(&job).into_iter().flatten();
+        self.effects.extend(blobs.map(|&blob| Effect::Blobs(Call::Delivered(blob))));
     }
 
     pub(in crate::machine) fn delete(&mut self, caller: Caller, job: JobId) -> Result {
@@ -42,15 +46,17 @@ impl<D: Disk> Worker<D> {
         match known.phase {
             Phase::Ended if known.claim == Claim::GivenUp => {}
             Phase::Ended => {
-                let result = self.result_of(job)?;
-                let blob = self.state.blobs.get(&job).copied();
-                if let Some(blob) = blob {
+                let (result, on_member) = (self.result_of(job)?, self.deletion_on_member(job)?);
+                let blobs = self.state.blobs.get(&job).cloned().unwrap_or_default();
+                // Many take several entries. The claim comes last, so it never counts without them.
+                for &blob in &blobs {
                     self.leave_slip(tombstone(blob), CLAIM_BYTES)?;
                 }
                 self.record(Record::Claim(job, Claim::GivenUp))?;
                 self.compaction.deleting.insert(job);
                 self.after_commit(Step::Erase(job, result));
-                if let Some(blob) = blob {
+                on_member.into_iter().for_each(|step| self.after_commit(step));
+                for blob in blobs {
                     self.after_commit(Step::Effect(Effect::Forget(blob)));
                 }
             }
@@ -69,6 +75,7 @@ impl<D: Disk> Worker<D> {
 
     pub(in crate::machine) fn erase(&mut self, job: JobId, result: Option<(u64, u16)>) {
         self.compaction.deleting.remove(&job);
+        self.uploads.cache.remove(job);
         if let Some((seq, index)) = result {
             self.journal.release(seq, index);
         }

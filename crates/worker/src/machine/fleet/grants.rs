@@ -132,6 +132,7 @@ impl<D: Disk> Worker<D> {
         for (other, id, change) in self.state.leave_other_fleets(fleet) {
             self.change_account(other, id, change)?;
         }
+        self.scheduler.set_urgent_users([]);
         let Some(membership) = &membership else { return Ok(()) };
         let Some(roster) = &self.unexpired_roster(membership.fleet)? else { return Ok(()) };
         let is_own = |address| address == self.identity.address();
@@ -161,6 +162,11 @@ impl<D: Disk> Worker<D> {
         let planner = Planner { state: &self.state, membership, index, worker, reserved: OWNER };
         let people = roster.parties(Kind::Person);
         self.fleet.expiring = people.filter_map(|(id, it)| planner.expiring(id, it)).collect();
+        self.hosts.follow(&self.identity, membership, roster);
+        let account = |id| Some(self.state.fleet.account(membership.fleet, id)?.name.clone());
+        self.scheduler.set_urgent_users(roster.urgent_people().into_iter().filter_map(account));
+        self.follow_pools(membership, roster);
+        self.follow_members(membership, roster);
         self.keep_an_owner(roster)
     }
 

@@ -54,13 +54,15 @@ impl<D: Disk> Worker<D> {
         self.pause_if_gap()?;
         self.tell_of_loss();
         let Some(member) = &mut self.fleet.member else { return Ok(None) };
-        let adopted = member.replica.adopted();
+        let (adopted, is_shared) = (member.replica.adopted(), self.config.is_pool());
         let page = member.replica.answer(caller, offer, self.now);
         if page.is_member.is_none() || member.replica.adopted() > adopted {
             // The mirrors may have its use of a ticket, or a later change of key.
             member.read_soon();
-        } else if member.replica.roster().name_of(Kind::Worker, caller).is_some() {
-            // The page renews a lease, which a copy that has been replaced must not do.
+        }
+        if member.replica.roster().name_of(Kind::Worker, caller).is_some() || is_shared {
+            // The page renews a lease, which a copy that has been replaced must not do. With standbys,
+            // the relay could make such a copy, and have it pass an old roster for current.
             self.reserve(0)?;
         }
         self.save_roster().map(|()| Some(page))

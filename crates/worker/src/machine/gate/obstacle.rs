@@ -6,10 +6,11 @@ use crate::{
         pauses,
         space::{Shortfall, Storage},
     },
+    pool::Unplaced,
     state::pauses::Pause,
 };
 use bytesize::ByteSize;
-use sealrun_protocol::JobId;
+use sealrun_protocol::{Amount, JobId};
 
 /// Its text completes "waiting for …". That, and any string in it, is only for people to read.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -17,6 +18,11 @@ pub enum Obstacle {
     // The job's right to start.
     #[error("its cancel to take effect")]
     Cancelled { note: String },
+    #[error(
+        "the rest of a set of cancels that names it or its key. `sealrun resume` sends that, on the \
+         machine that began it"
+    )]
+    CancelSet,
     #[error("its user to release it")]
     Suspended,
     #[error("its user's grant")]
@@ -86,6 +92,25 @@ pub enum Obstacle {
     SourceListing,
     #[error("the files of job {0:.12}")]
     SourceFiles(JobId),
+    #[error("{why}: its input {late} is late, and {ready} of {all} are ready")]
+    Sources { why: Box<Obstacle>, late: String, ready: usize, all: usize },
+
+    // A pool's members.
+    #[error("{0}")]
+    Unplaced(Unplaced),
+    #[error("the member {0}, which is silent and may have started it")]
+    MemberSilent(String),
+    /// In that member's words.
+    #[error("{1} (on {0})")]
+    OnMember(String, String),
+    #[error("its inputs to arrive")]
+    InputsFromPool,
+
+    // Cores, memory and GPUs.
+    #[error("other jobs to free what it needs: {0}")]
+    Resources(Amount),
+    #[error("a change of its task's `needs`, or of `resources`: it needs {0}")]
+    TooLarge(String),
 
     // Room.
     #[error("{0}")]
@@ -153,7 +178,7 @@ impl Obstacle {
     pub fn explain(&self) -> Option<String> {
         match self {
             Self::Commit | Self::LeftCancels | Self::Unpacking | Self::EarlierJob => None,
-            Self::Suspended | Self::TaskSlots => None,
+            Self::Suspended | Self::TaskSlots | Self::Unplaced(Unplaced::AllBusy) => None,
             // Output that is kept for the owner may be what fills the disk, and it never goes by itself.
             _ if self.lacks_room_on(Storage::Disk) => {
                 Some(format!("{self}; `sealrun worker kept` shows its owner what can go"))

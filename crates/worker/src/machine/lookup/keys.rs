@@ -3,9 +3,12 @@
 //! A key that names something consumed is *shared*: it is spent for every user, in any letter case.
 //! Any other is its user's own, and stands in nobody else's way.
 
-use super::work::Work;
+use super::{
+    replacement::{Holder, Ruling},
+    work::Work,
+};
 use crate::{
-    claimant::Usage,
+    claimant::{Lineage, Usage},
     machine::{Result, Worker, commits::Step, ending::MAY_HAVE_ENDED, sessions::Caller},
     state::{
         Phase,
@@ -16,12 +19,15 @@ use crate::{
 use sealrun_protocol::{
     Address, JobId, SessionId, codec,
     coordinator::Family,
-    job::{KeyScope, Request, Summary, Verdict},
+    job::{KeyScope, Replaces, Request, Summary, Verdict},
     job_key::{self, Case},
     message::WorkerMessage,
 };
 use sealrun_storage::Disk;
 use std::collections::HashSet;
+
+/// Of those that one key has had.
+const REMEMBERED_JOBS: usize = 64;
 
 /// What stands in the way of spending a key.
 pub enum Spent {
@@ -35,8 +41,21 @@ pub struct KeyUse {
     pub job: JobId,
     pub work: Work,
     pub expired: Option<Summary>,
+    /// Why the request at hand cannot replace it, if it asks to.
+    pub objection: Option<&'static str>,
+    /// See [`Record::Moved`].
+    pub moves: u32,
+    replaced: Vec<JobId>,
     pub(super) entry: Match,
     accepted_ms: Option<u64>,
+}
+
+/// The entry of the ledger that a replacement takes over.
+pub struct Inherited {
+    pub id: KeyId,
+    /// It stays spent for everyone, whatever the new task.
+    pub is_shared: bool,
+    pub replaced: Vec<JobId>,
 }
 
 impl KeyUse {
@@ -128,6 +147,24 @@ impl<D: Disk> Worker<D> {
         Ok(usage)
     }
 
+    pub(in crate::machine) fn lineage_of(&mut self, key: Family) -> Result<Option<Lineage>> {
+        let mut entries = Vec::from_iter(self.state.keys.of_family(key));
+        entries.sort_by_key(|it| it.scope != Some(KeyScope::Worker));
+        for entry in entries {
+            // Most need nothing read.
+            if let (KeyHome::Job(job), Some(KeyScope::Worker)) = (entry.home, entry.scope)
+                && !self.state.jobs[&job].has_replaced
+            {
+                return Ok(Some(Lineage { job, replaced: Vec::new() }));
+            }
+            let used = self.key_use(entry)?;
+            if self.is_shared(&used) {
+                return Ok(Some(Lineage { job: used.job, replaced: used.replaced }));
+            }
+        }
+        Ok(None)
+    }
+
     /// The job's key, if that names something consumed.
     pub(in crate::machine) fn shared_family(&mut self, job: JobId) -> Result<Option<Family>> {
         let accepted = self.accepted(job, self.state.jobs[&job])?;
@@ -156,6 +193,85 @@ impl<D: Disk> Worker<D> {
         task: Option<&str>,
         job: Option<JobId>,
     ) -> Result<Option<Spent>> {
+        self.spent_without(None, grant, key, task, job)
+    }
+
+    /// Takes the job that a request may replace out of its way. Returns what is then left there.
+    pub(in crate::machine) fn make_way(
+        &mut self,
+        request: &Request,
+        grant: Option<&Grant>,
+        spent: Option<Spent>,
+    ) -> Result<(Option<Spent>, Option<Inherited>)> {
+        let (Some(asked), Some(task), Some(key), Some(grant)) =
+            (request.replaces, request.task(), &request.key, grant.filter(|it| it.live))
+        else {
+            return Ok((spent, None));
+        };
+        let Some(Spent::Own(mut used)) = spent else { return Ok((spent, None)) };
+        match self.as_holder(&used, task)?.rule(asked) {
+            Ruling::Repeat => {}
+            Ruling::Refuse(why) => used.objection = Some(why),
+            Ruling::Replace => {
+                let Match { id, same_case, .. } = used.entry;
+                // Only a shared entry is found in another letter case.
+                let is_shared = self.is_shared(&used) || !same_case;
+                let other = self.spent_without(Some(id), grant, key, Some(task), None)?;
+                let mut replaced = used.replaced;
+                replaced.push(used.job);
+                replaced.drain(..replaced.len().saturating_sub(REMEMBERED_JOBS));
+                let inherited = other.is_none().then_some(Inherited { id, is_shared, replaced });
+                return Ok((other, inherited));
+            }
+        }
+        Ok((Some(Spent::Own(used)), None))
+    }
+
+    /// A job that a replacement followed counts as one itself.
+    pub(in crate::machine) fn replacement_mark(&self, job: JobId, work: &Work) -> Option<Replaces> {
+        work.replaces().or(self.state.followed.contains(&job).then_some(Replaces::Nothing))
+    }
+
+    /// Another home may repeat the command that made this alias, and knows nothing of it.
+    pub(in crate::machine) fn note_follower(&mut self, alias: &Request, used: &KeyUse) -> Result {
+        if alias.replaces == Some(Replaces::Nothing)
+            && used.expired.is_none()
+            && self.replacement_mark(used.job, &used.work).is_none()
+        {
+            self.record(Record::Followed(used.job))?;
+        }
+        Ok(())
+    }
+
+    /// `None` until the job has an outcome.
+    pub(super) fn summary_of(&mut self, used: &KeyUse) -> Result<Option<Summary>> {
+        let ended = self.state.jobs.get(&used.job).filter(|it| it.phase == Phase::Ended).copied();
+        let ending = ended.map(|known| self.ending(used.job, known)).transpose()?;
+        Ok(ending.map(|it| it.summary).or(used.expired))
+    }
+
+    fn as_holder(&mut self, used: &KeyUse, next_task: &str) -> Result<Holder> {
+        let summary = self.summary_of(used)?;
+        let was_keyed = |task| self.requires_key(task) || self.state.once_keyed.contains(task);
+        Ok(Holder {
+            job: used.job,
+            replaces: self.replacement_mark(used.job, &used.work),
+            summary,
+            moves: used.moves,
+            scope: used.entry.scope,
+            is_reagent: self.is_shared(used)
+                || used.work.task().into_iter().chain([next_task]).any(was_keyed),
+        })
+    }
+
+    fn spent_without(
+        &mut self,
+        ignored: Option<KeyId>,
+        grant: &Grant,
+        key: &str,
+        task: Option<&str>,
+        job: Option<JobId>,
+    ) -> Result<Option<Spent>> {
         let name = NameId::new(&grant.name);
         let consumes = task.is_some_and(|task| self.requires_key(task));
         let in_any_case = task.is_none() || consumes;
@@ -163,7 +279,9 @@ impl<D: Disk> Worker<D> {
         let was_keyed = task.is_some_and(|task| self.state.once_keyed.contains(task));
         let mut best: Option<(u8, KeyUse)> = None;
         let case = if in_any_case { Case::Folded } else { Case::Kept };
-        for entry in self.state.keys.matches(key, case) {
+        for entry in
+            self.state.keys.matches(key, case).into_iter().filter(|it| Some(it.id) != ignored)
+        {
             let is_own = entry.id.name() == name;
             if !(is_own || sees_all || was_keyed || entry.scope == Some(KeyScope::Worker)) {
                 continue;
@@ -260,6 +378,13 @@ impl<D: Disk> Worker<D> {
             let used = self.key_use(entry)?;
             if Some(used.job) == found || used.expired.is_some() {
                 self.report_use(caller.session, &used);
+            }
+            // Nor would anything else end a wait for an alias of one of these.
+            for job in used.replaced {
+                if !self.state.jobs.contains_key(&job) {
+                    let why = "the job was replaced, and is older than the worker's records";
+                    self.declare(caller.session, job, Verdict::Unknown(why.into()));
+                }
             }
         }
         Ok(())
@@ -402,13 +527,26 @@ impl<D: Disk> Worker<D> {
                 let accepted = self.accepted(job, self.state.jobs[&job])?;
                 let work = Work::of(&accepted, &self.config.tasks)?;
                 let accepted_ms = self.time_if_once_keyed(&accepted, work.task())?;
-                Ok(KeyUse { job, work, expired: None, entry, accepted_ms })
+                let replaced = accepted.replaced.unwrap_or_default();
+                Ok(KeyUse {
+                    job,
+                    work,
+                    expired: None,
+                    moves: self.state.moves.get(&job).copied().unwrap_or(0),
+                    objection: None,
+                    replaced,
+                    entry,
+                    accepted_ms,
+                })
             }
             KeyHome::Spent(seq) => self.find(seq, |record| match record {
                 Record::SpentKey(spent) if spent.key == entry.id => Some(KeyUse {
                     job: spent.job,
                     work: Work::Digests(spent.clone().into()),
                     expired: Some(spent.summary),
+                    moves: spent.moves.unwrap_or(0),
+                    replaced: spent.replaced.clone().unwrap_or_default(),
+                    objection: None,
                     entry,
                     accepted_ms: spent.accepted_ms,
                 }),

@@ -62,7 +62,7 @@ impl<D: Disk> Worker<D> {
                 it.summary(signed.digest()),
                 it.output.map(|payload| payload.size()),
                 it.note,
-                it.ran,
+                it.ran.map(|ran| *ran),
             ),
             Verdict::Expired(summary) => {
                 let stored = match self.last_record(job, known.last_seq)? {

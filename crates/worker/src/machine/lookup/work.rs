@@ -6,7 +6,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Hash, codec,
-    job::{Action, Params, Request},
+    job::{Action, Params, Replaces, Request},
 };
 use sealrun_runner::Tasks;
 use std::collections::BTreeSet;
@@ -46,6 +46,13 @@ impl Work {
 
     pub fn task(&self) -> Option<&str> {
         self.action()?.task()
+    }
+
+    pub fn replaces(&self) -> Option<Replaces> {
+        match self {
+            Self::Whole(request, _) => request.replaces,
+            Self::Digests(spent) => spent.replaces,
+        }
     }
 
     pub fn is_cancel(&self) -> bool {

@@ -34,8 +34,8 @@ pub trait OutputDisk {
     fn restore(&self, blob: &Blob, trust: Trust) -> Result<bool, Self::Error>;
 
     /// Deletes the files that this blob holds whole, if this disk has released any of it. Otherwise
-    /// it may have been made from another copy of the folder.
-    fn prune(&self, blob: &Blob) -> Result<(), Self::Error>;
+    /// it may have been made from another copy of the folder. With no blob, a tree holds what was surveyed.
+    fn prune(&self, blob: Option<&Blob>) -> Result<(), Self::Error>;
 
     /// Syncs the folder, and moves it to where only the worker's owner removes it.
     fn set_aside(&self) -> Result<(), Self::Error>;
@@ -88,7 +88,7 @@ impl DiskOp {
                 disk.release(chunks.clone()).map(|()| Done::Released(chunks.end))
             }
             Self::Restore(blob, trust) => disk.restore(blob, *trust).map(Done::Restored),
-            Self::Prune(Stored(blob)) => disk.prune(blob).map(|()| Done::Pruned),
+            Self::Prune(Stored(blob)) => disk.prune(blob.as_ref()).map(|()| Done::Pruned),
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };
         let result = result.inspect_err(|error| tracing::debug!(%error, "a disk operation failed"));

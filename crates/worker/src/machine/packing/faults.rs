@@ -11,11 +11,12 @@ use crate::{
         Effect, RECHECK, Result, Worker, admission::clip, commits::Step, gate::Obstacle,
         scheduler::Stage,
     },
+    outflow::Outflow,
     state::record::Record,
 };
 use sealrun_protocol::{
     JobId,
-    job::{Kept, Outcome, State},
+    job::{Kept, Outcome, Payload, State},
 };
 use sealrun_storage::Disk;
 use std::{io, mem};
@@ -32,6 +33,8 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn cancel_packing(&mut self, job: JobId) -> Result {
         if self.gate().obstacle(job).is_none() {
             return Ok(());
+        } else if self.is_flowing(job) || self.has_tree(job) && self.packer(job).is_mirroring() {
+            return self.give_up_tree(job);
         }
         let packer = self.packer(job);
         packer.given_up = true;
@@ -107,7 +110,6 @@ impl<D: Disk> Worker<D> {
         {
             self.withhold_success(job)?;
         }
-        self.note_fault(job, error);
         let packer = self.packer(job);
         packer.failed.push(op);
         if packer.sealing().is_some() {
@@ -117,6 +119,11 @@ impl<D: Disk> Worker<D> {
                 }
             });
         }
+        self.handle_fault(job, error)
+    }
+
+    pub(super) fn handle_fault(&mut self, job: JobId, error: &io::Error) -> Result {
+        self.note_fault(job, error);
         // Its user has asked already, while the task ran, and room may never come.
         if self.scheduler[&job].cancelled.is_some() && sealrun_storage::is_full(error) {
             self.cancel_packing(job)?;
@@ -161,7 +168,9 @@ impl<D: Disk> Worker<D> {
             let again = DiskOp::Restore(self.blob(job), self.trust(job));
             return self.wait_out(job, again, &io::Error::other(UNREADABLE));
         }
-        let (blob, outcome) = (self.blob(job).id, self.outcome_so_far(job).clone());
+        let outcome = self.outcome_so_far(job).clone();
+        let blob = outcome.output.as_ref().and_then(Payload::blob).map(|blob| blob.id);
+        self.outflows.tell(job, Outflow::handle_withdrawn);
         let packer = self.packer(job);
         (packer.changes, packer.may_have_holes) = (packer.changes + 1, false);
         (packer.inherited, packer.copied, packer.openings) = (false, 0, 0);
@@ -170,8 +179,11 @@ impl<D: Disk> Worker<D> {
         let outcome = Outcome { kept, ..interrupted(outcome, CHANGED) };
         self.record(Record::Exited(job, outcome.clone()))?;
         self.set_stage(job, Stage::Packing(Box::new(outcome)));
-        let leave = if is_spent { Effect::Forget(blob) } else { Effect::Blobs(Call::Park(blob)) };
-        self.after_commit(Step::Effect(leave));
+        if let Some(blob) = blob {
+            let park = [Call::Park(blob), Call::DropStrays(vec![blob])].map(Effect::Blobs);
+            let leave = if is_spent { vec![Effect::Forget(blob)] } else { park.into() };
+            leave.into_iter().for_each(|effect| self.after_commit(Step::Effect(effect)));
+        }
         match self.packers[&job] {
             Packer { given_up: true, .. } => self.keep_instead(job)?,
             Packer { changes: MAX_CHANGES.., .. } => self.set_aside(job),

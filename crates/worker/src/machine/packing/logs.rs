@@ -22,6 +22,11 @@ impl<D: Disk> Worker<D> {
         session: SessionId,
         (job, stream, offset): (JobId, Stream, u64),
     ) {
+        if let Some(pool) = &mut self.pool
+            && self.scheduler.get(&job).is_some_and(|it| it.is_launched())
+        {
+            return pool.read_log(session, (job, stream, offset));
+        }
         let blob = match self.packers.get(&job) {
             Some(packer) if matches!(packer.state, Packing::SettingAside) => return,
             Some(packer) if packer.may_have_holes => Some(self.blob(job)),

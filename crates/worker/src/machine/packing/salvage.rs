@@ -11,7 +11,7 @@ use crate::{
 };
 use sealrun_protocol::{
     JobId,
-    job::{Kept, State, Verdict},
+    job::{Kept, Outcome, Payload, State, Verdict},
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
@@ -26,13 +26,10 @@ impl<D: Disk> Worker<D> {
         jobs.retain(|&job| !self.packers.contains_key(&job) && !is_adopted(job));
         let mut unproven = Vec::new();
         for job in jobs {
-            // An interrupted outcome may be that of another copy, which never saw this folder.
             let is_stored = match self.state.jobs.get(&job) {
                 Some(&known) if known.phase.is_final() => matches!(
                     self.last_verdict(job, known)?.verdict,
-                    Verdict::Ended(outcome) if outcome.output.is_some()
-                        && outcome.state != State::Interrupted
-                        && upgraded(outcome.clone(), None).kept.is_none()
+                    Verdict::Ended(outcome) if holds_all(&upgraded(outcome.clone(), None))
                 ),
                 _ => false,
             };
@@ -81,12 +78,22 @@ impl<D: Disk> Worker<D> {
         let outcome = active.outcome_mut().expect("it is packing or exited");
         *outcome = upgraded(outcome.clone(), max_output);
         let new = Packer::new(Packing::Salvaging { failed: false }, self.now.tick);
-        let (may_have_holes, inherited) = (outcome.output.is_some(), outcome.output.is_some());
+        let (may_have_holes, inherited) =
+            (matches!(outcome.output, Some(Payload::Blob(_))), outcome.output.is_some());
         let given_up = outcome.kept == Some(Kept::GivenUp);
+        if let Some(Payload::Tree(tree)) = outcome.output.clone() {
+            self.outflow(job).handle_recorded(&tree);
+        }
         self.packers.insert(
             job,
             Packer { exit_recorded: true, may_have_holes, inherited, given_up, ..new },
         );
         self.effects.push_back(Effect::Salvage(job));
     }
+}
+
+/// Whether a start that finds the job's folder may delete it. An interrupted outcome may be that of
+/// another copy, which never saw this folder.
+pub(super) fn holds_all(outcome: &Outcome) -> bool {
+    outcome.output.is_some() && outcome.state != State::Interrupted && outcome.kept.is_none()
 }

@@ -46,6 +46,8 @@ pub(super) enum Packing {
     Surveying,
     /// The hashes of what was surveyed.
     Hashing(Survey),
+    /// Its outflow's word on its tree. The survey stays until the first is recorded.
+    Flowing(Option<Survey>),
     /// Which chunks of its blob the disk lacks.
     Opening,
     Sealing(Sealing),

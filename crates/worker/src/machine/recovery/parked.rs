@@ -77,9 +77,12 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Held(..)
         | Record::HeldKey(..)
         | Record::Extends(..)
+        | Record::Followed(_)
+        | Record::Moved(..)
         | Record::Permits(..)
         | Record::Cancelled(..)
         | Record::Leads(_)
+        | Record::MemberTasks(..)
         | Record::Skip(_)
         | Record::OnceKeyed(..)
         | Record::AsFiles(_)
@@ -93,6 +96,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Pauses(_)
         | Record::SpentKey(_)
         | Record::Row(_)
+        | Record::CancelSet(_)
         | Record::ForgetKeys(..) => None,
     }
 }
@@ -122,6 +126,8 @@ mod tests {
             let (request, receipt, task) = (signed(), signed(), Default::default());
             let record = match rng.below(6) {
                 0 | 1 => Record::Accepted(Accepted {
+                    signer: None,
+                    child: None,
                     head,
                     request,
                     receipt,
@@ -130,8 +136,11 @@ mod tests {
                     scope: None,
                     readers: None,
                     first_in: None,
+                    replaced: None,
                 }),
                 2 => Record::Started {
+                    share: None,
+                    child: None,
                     job,
                     ahead: false,
                     definition: None,
@@ -140,7 +149,7 @@ mod tests {
                     sources: None,
                 },
                 3 => Record::Settled(head, request),
-                _ => Record::Ended(job, request, None),
+                _ => Record::Ended(job, request, Vec::new()),
             };
             plain.apply(&record, seq);
             parked.apply(&mut state, &record, seq);

@@ -8,11 +8,14 @@ mod permit;
 mod policy;
 mod queue;
 mod runs;
+mod waitlist;
 
 pub use job::{Active, Stage};
 pub use permit::{PendingStart, StartPermit, Unspent};
+pub use policy::Turn;
 
-use sealrun_protocol::{Epoch, JobId, message::Progress};
+use crate::{Config, resources::Stock};
+use sealrun_protocol::{Amount, Epoch, JobId, job::Request, message::Progress};
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
@@ -20,13 +23,14 @@ use std::{
     time::Duration,
 };
 
+/// Stands for the slots of a pool, which only its members limit.
+const UNLIMITED: usize = u32::MAX as usize;
+
 #[derive(Default)]
 pub struct Scheduler {
     /// How many jobs may run at once.
     slots: usize,
     jobs: BTreeMap<JobId, Active>,
-    /// Those that came with uploaded inputs.
-    with_uploads: BTreeSet<JobId>,
     /// Orders jobs.
     accepted: u64,
     /// The epoch's name, while a gap is open.
@@ -37,6 +41,8 @@ pub struct Scheduler {
     /// The jobs that are staging, starting or launched.
     started: BTreeMap<JobId, Start>,
     pub gate: gate::Gate,
+    pub stock: Stock,
+    holdings: waitlist::Holdings,
     started_by_task: Tally,
     packing_by_task: Tally,
     /// The jobs that are packing or have exited.
@@ -69,8 +75,22 @@ struct Start {
 struct Tally(HashMap<String, usize>);
 
 impl Scheduler {
-    pub fn new(slots: usize) -> Self {
-        Self { slots, ..Self::default() }
+    pub fn new(config: &Config) -> Self {
+        let mut this = Self { slots: config.slots, ..Self::default() };
+        this.stock.configure(config);
+        this
+    }
+
+    pub fn without_slots() -> Self {
+        Self { slots: UNLIMITED, ..Self::default() }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.slots
+    }
+
+    pub fn launched_jobs(&self) -> impl Iterator<Item = (JobId, &Active)> {
+        self.started.keys().map(|job| (*job, &self.jobs[job])).filter(|it| it.1.is_launched())
     }
 
     pub fn get(&self, job: &JobId) -> Option<&Active> {
@@ -90,11 +110,6 @@ impl Scheduler {
         self.jobs.iter().map(|(&job, active)| (job, active))
     }
 
-    pub fn jobs_with_uploads(&self) -> impl Iterator<Item = (JobId, &Active)> {
-        let jobs = self.with_uploads.iter().map(|job| (*job, &self.jobs[job]));
-        jobs.filter(|(_, active)| active.upload.is_some())
-    }
-
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty()
     }
@@ -112,8 +127,16 @@ impl Scheduler {
         self.queue.is_full() || self.awaiting.is_full()
     }
 
-    pub fn is_full_for(&self, user: &str, task: &str, has_sources: bool) -> bool {
-        self.queue.is_full_for(user, task) || has_sources && self.awaiting.is_full_for(user, task)
+    pub fn is_full_for(&self, user: &str, request: &Request) -> bool {
+        let (task, priority) =
+            (request.task().unwrap_or_default(), request.priority.unwrap_or_default());
+        self.queue.is_full_for(user, task, priority)
+            || request.sources.is_some() && self.awaiting.is_full_for(user, task, priority)
+    }
+
+    /// Their urgent jobs go before other people's.
+    pub fn set_urgent_users(&mut self, users: impl IntoIterator<Item = String>) {
+        self.queue.may_jump = users.into_iter().collect();
     }
 
     /// Jobs that await their sources, or were started ahead of a slot, count too.
@@ -151,12 +174,13 @@ impl Scheduler {
         self.has_staging() || !self.queue.is_empty() && self.started.len() < self.slots
     }
 
+    /// Whether this machine runs nothing.
     pub fn is_idle(&self, tick: Duration) -> bool {
         self.is_idle_but_for(&BTreeSet::new(), tick)
     }
 
     pub fn is_idle_but_for(&self, jobs: &BTreeSet<JobId>, tick: Duration) -> bool {
-        self.started.keys().all(|job| jobs.contains(job))
+        (self.slots == UNLIMITED || self.started.keys().all(|job| jobs.contains(job)))
             && self.packing_by_task.iter().all(|(_, count)| count == 0)
             && tick >= self.starts_from
     }
@@ -179,15 +203,18 @@ impl Scheduler {
 
     pub fn enqueue(&mut self, job: JobId, mut active: Active) {
         self.accepted += 1;
-        active.place.order = held::order(&active, self.accepted, self.since_gap);
+        active.place.order.number = self.accepted;
+        active.place.order.is_held = held::is_held(&active, self.since_gap);
         self.queue.push(job, &active.place);
-        self.with_uploads.extend(active.upload.map(|_| job));
         self.jobs.insert(job, active);
     }
 
     /// The one place where a job changes stage, which keeps the queue and the counts in step.
     pub fn set_stage(&mut self, job: JobId, stage: Stage) -> Stage {
         let start = self.leave_stage(job);
+        if !matches!(stage, Stage::Staging | Stage::Starting(_) | Stage::Launched) {
+            self.release_resources(job);
+        }
         match stage {
             Stage::Staging => self.join_gate(job),
             Stage::Packing(_) | Stage::Exited(_) => _ = self.storing.insert(job),
@@ -212,7 +239,7 @@ impl Scheduler {
 
     pub fn remove(&mut self, job: JobId) -> Active {
         self.leave_stage(job);
-        self.with_uploads.remove(&job);
+        self.release_resources(job);
         self.jobs.remove(&job).expect("it had a stage")
     }
 
@@ -244,6 +271,12 @@ impl<D: sealrun_storage::Disk> super::Worker<D> {
     /// For a machine that cannot have as many as the settings say. Call it before any job starts.
     pub fn limit_slots(&mut self, most: usize) {
         self.scheduler.slots = self.scheduler.slots.min(most);
+    }
+
+    /// The cores and memory that count where `resources` is silent. Call it before anything else.
+    pub fn set_machine(&mut self, size: Amount) {
+        self.scheduler.stock.machine = size;
+        self.scheduler.stock.configure(&self.config);
     }
 }
 

@@ -4,7 +4,7 @@
 //! job back in the queue. None of these types can be cloned, decoded or built outside this file.
 
 use sealrun_journal::Journal;
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, job::Verdict};
 use sealrun_runner::machine::{Queue, Wires};
 use sealrun_runner::{End, Finished, Launch, Runner};
 use sealrun_storage::Disk;
@@ -88,6 +88,17 @@ impl Unspent {
     /// The supervisor that an earlier process's start names has left word that it never used it.
     pub(in crate::machine) fn handed_back(finished: &Finished) -> Option<Self> {
         (finished.end == End::HandedBack).then_some(Self(finished.job))
+    }
+
+    /// A member has signed this about the job's present child.
+    pub(in crate::machine) fn given_back(job: JobId, verdict: &Verdict) -> Option<Self> {
+        let started = match verdict {
+            Verdict::Refused(..) => Some(false),
+            Verdict::Ended(outcome) => outcome.started,
+            Verdict::Expired(summary) => summary.started,
+            _ => None,
+        };
+        (started == Some(false)).then_some(Self(job))
     }
 
     pub fn job(&self) -> JobId {

@@ -1,11 +1,13 @@
-//! Asks other workers for outcomes, through a client's own state machine.
+//! Asks other workers for outcomes, through a client's own state machine, or else their mirrors.
 
+use super::seeker::{Clue, Seeker};
 use sealrun_client::core::{Core, Delay, Record};
 use sealrun_protocol::{
-    Address, Identity, JobId, KeyProof, Now, Rng,
+    Address, Envelope, Hash, Identity, JobId, Now, Rng,
     job::Statement,
+    mailbox::Message,
     route::{LinkCommand, LinkEvent},
-    source::{Loan, Permit, Source},
+    source::{Loan, Permit},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,17 +23,18 @@ pub struct Asker {
     /// Made for the first question, so that no other worker pays for it.
     core: Option<Core>,
     /// By ticket.
-    open: BTreeMap<JobId, Question>,
+    open: BTreeMap<JobId, (Slot, Question)>,
     /// The workers whose keys the relay has yet to send.
     unpinned: BTreeSet<Address>,
+    seekers: BTreeMap<Address, Seeker>,
     link_is_up: bool,
 }
 
-struct Question {
-    slot: Slot,
-    worker: Address,
-    job: JobId,
-    permit: Permit,
+pub struct Question {
+    pub worker: Address,
+    pub job: JobId,
+    /// With the job's path in its group.
+    pub permit: (Permit, Vec<Hash>),
 }
 
 impl Asker {
@@ -39,7 +42,7 @@ impl Asker {
     pub fn ask(
         &mut self,
         slot: Slot,
-        (source, permit): (&Source, Permit),
+        (question, clue): (Question, Option<Clue>),
         (identity, rng, now): (&Arc<Identity>, &mut Rng, Now),
     ) -> Option<LinkCommand> {
         let core = self.core.get_or_insert_with(|| {
@@ -47,8 +50,12 @@ impl Asker {
             self.link_is_up.then(|| core.handle_link(&LinkEvent::Up, now));
             core
         });
-        let (worker, job) = (source.worker, source.job);
-        self.open.insert(ticket(slot), Question { slot, worker, job, permit });
+        let (worker, job, permit) = (question.worker, question.job, question.permit.clone());
+        self.open.insert(ticket(slot), (slot, question));
+        if let Some(clue) = clue {
+            let new = || Seeker::new(worker, rng.fork());
+            self.seekers.entry(worker).or_insert_with(new).seek(slot, clue, now.tick);
+        }
         if core.book().worker(worker).is_none() {
             return self.unpinned.insert(worker).then_some(LinkCommand::Lookup(worker));
         }
@@ -56,10 +63,15 @@ impl Asker {
         None
     }
 
+    pub fn is_asking(&self, slot: Slot) -> bool {
+        self.open.contains_key(&ticket(slot))
+    }
+
     pub fn stop(&mut self, slot: Slot) {
-        if let Some(core) = self.core.as_mut().filter(|_| self.open.remove(&ticket(slot)).is_some())
-        {
-            core.end_borrowing(ticket(slot));
+        let Some((_, Question { worker, .. })) = self.open.remove(&ticket(slot)) else { return };
+        self.core.iter_mut().for_each(|core| core.end_borrowing(ticket(slot)));
+        if self.seekers.get_mut(&worker).is_some_and(|it| !it.stop(slot)) {
+            self.seekers.remove(&worker);
         }
         if self.open.is_empty() {
             self.unpinned.clear();
@@ -68,10 +80,6 @@ impl Asker {
 
     pub fn lookups(&self) -> impl Iterator<Item = LinkCommand> {
         self.unpinned.iter().copied().map(LinkCommand::Lookup)
-    }
-
-    pub fn key_of(&self, worker: Address) -> Option<KeyProof> {
-        Some(self.core.as_ref()?.book().worker(worker)?.keys.proof())
     }
 
     /// What the source's worker says that its answer waits for.
@@ -92,11 +100,24 @@ impl Asker {
             self.link_is_up = *event == LinkEvent::Up;
         }
         let Some(core) = &mut self.core else { return };
+        self.seekers.values_mut().for_each(|it| it.handle_link(event));
+        if let LinkEvent::Delivery(delivery) = event
+            && !self.seekers.is_empty()
+            && let Ok(Envelope::Mailbox(message)) = Envelope::decode(&delivery.head)
+            && let Message::Found(of, _) | Message::Searched(of, ..) | Message::Located(of, ..) =
+                message
+            && let Some(seeker) = self.seekers.get_mut(&of)
+        {
+            seeker.handle_message(message, &delivery.data, now.tick);
+            return;
+        }
         match event {
             LinkEvent::Keys(keys) if self.unpinned.remove(&keys.address()) => {
                 core.apply(Record::Worker(keys.clone()));
-                for (&ticket, it) in self.open.iter().filter(|it| it.1.worker == keys.address()) {
-                    core.borrow(it.worker, ticket, it.job, it.permit);
+                for (&ticket, (_, it)) in
+                    self.open.iter().filter(|it| it.1.1.worker == keys.address())
+                {
+                    core.borrow(it.worker, ticket, it.job, it.permit.clone());
                 }
             }
             LinkEvent::Up | LinkEvent::Down(_) => core.handle_link(event, now),
@@ -110,9 +131,9 @@ impl Asker {
     /// The statement is the source's worker's own.
     pub fn poll_loan(&mut self) -> Option<(Slot, Statement, Loan)> {
         let core = self.core.as_mut()?;
-        let slot =
-            |(ticket, statement, loan)| Some((self.open.get(&ticket)?.slot, statement, loan));
-        std::iter::from_fn(|| core.poll_loan()).find_map(slot)
+        let slot = |(ticket, statement, loan)| Some((self.open.get(&ticket)?.0, statement, loan));
+        let asked = std::iter::from_fn(|| core.poll_loan()).find_map(slot);
+        asked.or_else(|| self.seekers.values_mut().find_map(|it| it.found.pop_front()))
     }
 
     pub fn advance(&mut self, commands: &mut impl Extend<LinkCommand>, now: Now) {
@@ -123,13 +144,19 @@ impl Asker {
         // It keeps nothing across a restart.
         while core.poll_event().is_some() {}
         commands.extend(std::iter::from_fn(|| core.poll_command(now)));
+        for (&worker, seeker) in &mut self.seekers {
+            let is_away = self.unpinned.contains(&worker) || core.owes_an_answer(worker, now);
+            seeker.advance(is_away && self.link_is_up, now.tick);
+            commands.extend(seeker.commands.drain(..));
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.core.as_ref()?.poll_timeout()
+        let seekers = self.seekers.values().filter_map(Seeker::poll_timeout);
+        seekers.chain(self.core.as_ref()?.poll_timeout()).min()
     }
 }
 
 fn ticket((job, index): Slot) -> JobId {
-    JobId(sealrun_protocol::Hash::labelled("sealrun/1/ticket", &[&job.0, &[index as u8]]).0)
+    JobId(Hash::labelled("sealrun/1/ticket", &[&job.0, &(index as u32).to_be_bytes()]).0)
 }

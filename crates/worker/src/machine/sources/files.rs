@@ -6,14 +6,14 @@ use super::{
     state::{Held, Reach, Step, Wanted},
 };
 use crate::{
-    blobs::{Borrow, Call, Extent},
+    blobs::{Borrow, Call, Listed},
     machine::{Effect, Result, Worker, gate::Obstacle, space::Room},
 };
 use sealrun_protocol::{BlobId, JobId};
 use sealrun_storage::Disk;
 use sealrun_transfer::pieces::{Pieces, covers};
 
-type Listed = std::result::Result<Option<Extent>, String>;
+type Listing = std::result::Result<Listed, String>;
 
 impl<D: Disk> Worker<D> {
     /// These pieces are on the disk, in answer to the job's last question.
@@ -27,7 +27,10 @@ impl<D: Disk> Worker<D> {
         for index in Vec::from_iter(found.map(|(index, _)| index)) {
             let Some(held) = self.sources.held((job, index)) else { continue };
             match &held.step {
-                Step::FetchingListing => self.read_listing((job, index)),
+                Step::FetchingListing(asked) => {
+                    let asked = asked.clone();
+                    self.read_listing((job, index), asked)
+                }
                 Step::Listed(_) if held.on_disk != *pieces => {
                     held.on_disk.clone_from(pieces);
                     self.sources.due.insert(job);
@@ -44,18 +47,20 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// `Ok(None)` if the listing could not be read.
-    pub(in crate::machine) fn handle_listed(&mut self, slot: Slot, extent: Listed) -> Result {
-        let Some(held) = self.sources.held(slot).filter(|it| it.step == Step::ReadingListing)
-        else {
-            return Ok(());
-        };
-        match extent {
-            Ok(Some(extent)) => {
+    pub(in crate::machine) fn handle_listed(&mut self, slot: Slot, listing: Listing) -> Result {
+        let Some(held) = self.sources.held(slot) else { return Ok(()) };
+        let Step::ReadingListing(fetched) = &held.step else { return Ok(()) };
+        match listing {
+            Ok(Listed::Found(extent)) => {
                 held.step = Step::Listed(extent);
                 self.sources.due.insert(slot.0);
             }
-            Ok(None) => {
+            Ok(Listed::Needs(pieces)) if held.lender.is_some() && pieces != *fetched => {
+                held.step = Step::FetchingListing(pieces);
+                self.borrow(slot);
+            }
+            Ok(Listed::Needs(pieces)) if fetched.is_empty() => self.read_listing(slot, pieces),
+            Ok(Listed::Needs(_)) => {
                 self.sources.at(slot).stage = Reach::Succeeded;
                 self.sources.stuck.insert(slot.0, Obstacle::SourceListing);
             }
@@ -73,7 +78,9 @@ impl<D: Disk> Worker<D> {
         };
         let effect = Effect::Unpack(job, held.payload.clone(), Some(held.pick.clone().into()));
         borrower.unpacked += 1;
-        if !self.fail_if_withdrawn(job)? {
+        // All are checked once more with the last.
+        let first = if borrower.unpacked == borrower.wanted.len() { 0 } else { index };
+        if !self.fail_if_withdrawn(job, first..=index)? {
             self.effects.push_back(effect);
         }
         Ok(true)
@@ -81,17 +88,9 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn list(&mut self, slot: Slot) -> Result {
         let held = self.sources.held(slot).expect("it is unlisted");
-        if held.pick.listing_pieces(&held.payload).is_none() {
-            let extent = held.pick.extent(&held.payload, None).map_err(|why| why.to_string());
-            held.step = Step::ReadingListing;
-            return self.handle_listed(slot, extent);
-        } else if held.lender.is_some() {
-            held.step = Step::FetchingListing;
-            self.borrow(slot);
-        } else {
-            self.read_listing(slot);
-        }
-        Ok(())
+        let listing = held.pick.list(&held.payload, &[]).map_err(|why| why.to_string());
+        held.step = Step::ReadingListing(Pieces::new());
+        self.handle_listed(slot, listing)
     }
 
     /// Pieces cannot give way, so their job must be sure of the room to start in.
@@ -148,9 +147,8 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn borrow(&mut self, slot: Slot) -> Option<()> {
-        let Held { payload, pick, step, .. } = self.sources.held(slot)?;
-        let pieces = match step {
-            Step::FetchingListing => pick.listing_pieces(payload)?,
+        let pieces = match &self.sources.held(slot)?.step {
+            Step::FetchingListing(pieces) => pieces.clone(),
             Step::Fetching(extent) => extent.pieces.clone(),
             _ => return None,
         };
@@ -159,15 +157,15 @@ impl<D: Disk> Worker<D> {
 
     fn borrow_pieces(&mut self, slot: Slot, pieces: Pieces) -> Option<()> {
         let Held { payload, pick, lender, .. } = self.sources.held(slot)?;
-        let (copy, blob, lender) = (pick.copy?, payload.blob()?.clone(), lender.clone()?);
-        let borrow = Borrow { job: slot.0, copy, blob, lender, pieces };
+        let (copy, blobs, lender) = (pick.copy?, payload.blobs(), lender.clone()?);
+        let borrow = Borrow { job: slot.0, copy, blobs, lender, pieces };
         self.effects.push_back(Effect::Blobs(Call::Borrow(borrow.into())));
         Some(())
     }
 
-    fn read_listing(&mut self, slot: Slot) {
+    fn read_listing(&mut self, slot: Slot, pieces: Pieces) {
         let held = self.sources.held(slot).expect("it is being listed");
-        held.step = Step::ReadingListing;
+        held.step = Step::ReadingListing(pieces);
         let call = Call::List(slot.0, held.payload.clone(), held.pick.clone().into());
         self.effects.push_back(Effect::Blobs(call));
     }

@@ -12,6 +12,8 @@
 mod asker;
 mod files;
 mod outcomes;
+mod relayed;
+mod seeker;
 mod stages;
 mod state;
 mod turns;
@@ -23,9 +25,9 @@ use super::{
 };
 use asker::{Asker, Slot};
 use sealrun_protocol::{
-    BlobId, Hash, JobId,
+    Address, BlobId, Hash, JobId,
     route::LinkCommand,
-    source::{Permit, Source},
+    source::{self, Permit, Source},
 };
 use state::{Held, Reach, Wanted};
 use std::{
@@ -37,6 +39,8 @@ use turns::{Line, Turns};
 
 /// Outcomes, of up to 200 KiB, that wait in memory for their jobs' turns. Any more come twice.
 const MAX_SPARE: usize = 512;
+/// How a job's note begins when it fails for a source.
+pub const BLAMES_A_SOURCE: &str = "it cannot take files from job";
 
 #[derive(Default)]
 pub struct Sources {
@@ -49,6 +53,10 @@ pub struct Sources {
     /// Jobs that may be able to go on, now and at the next recheck.
     due: BTreeSet<JobId>,
     stuck: BTreeMap<JobId, Obstacle>,
+    /// Jobs that wait for a left request to reach this worker, or for its deadline.
+    await_left: BTreeSet<JobId>,
+    /// In a pool: those that wait for the source's worker.
+    questions: BTreeMap<Slot, relayed::Question>,
 }
 
 struct Borrower {
@@ -60,26 +68,42 @@ struct Borrower {
     oversize: Option<u64>,
     /// How many sources have been unpacked for this start.
     unpacked: usize,
+    /// In a pool: the size and the holder of its largest source, and whether all have succeeded.
+    largest: Option<(u64, Address)>,
+    is_relayed: bool,
 }
 
 impl Sources {
     pub fn add(&mut self, job: JobId, sources: Vec<Source>) {
-        let wanted = sources.into_iter().map(|source| Wanted { source, stage: Reach::Unasked });
+        let mut wanted = Vec::with_capacity(sources.len());
+        for group in source::groups(&sources) {
+            let (_, paths) = source::tree(group.iter().map(|it| Hash(it.job.0)));
+            let indexes = wanted.len()..wanted.len() + group.len();
+            let new = |(source, path)| Wanted::new(source, indexes.clone(), path);
+            wanted.extend(group.iter().cloned().zip(paths).map(new));
+        }
         let borrower = Borrower {
-            wanted: wanted.collect(),
+            wanted,
             line: None,
             room: None,
             oversize: None,
             unpacked: 0,
+            largest: None,
+            is_relayed: false,
         };
         self.jobs.insert(job, borrower);
     }
 
-    /// One for each source on another worker, in order.
+    /// One for each group of sources on another worker, in order.
     pub fn set_permits(&mut self, job: JobId, permits: &[Permit]) {
-        let wanted = self.jobs.get_mut(&job).into_iter().flat_map(|it| &mut it.wanted);
-        let old = wanted.filter_map(|it| it.source.permit.as_mut());
-        old.zip(permits).for_each(|(old, new)| *old = *new);
+        let Some(Borrower { wanted, .. }) = self.jobs.get_mut(&job) else { return };
+        let groups = wanted.chunk_by_mut(|a, b| a.group == b.group);
+        for (group, new) in groups.filter(|it| it[0].source.permit.is_some()).zip(permits) {
+            // A voucher is of no use without the key that made it.
+            for it in group {
+                (it.source.permit, it.source.voucher, it.clue) = (Some(*new), None, None);
+            }
+        }
     }
 
     pub fn has(&self, job: &JobId) -> bool {
@@ -87,11 +111,16 @@ impl Sources {
     }
 
     pub fn are_ready(&self, job: &JobId) -> bool {
-        self.jobs.get(job).is_none_or(|it| it.wanted.iter().all(Wanted::is_ready))
+        self.jobs.get(job).is_none_or(|it| it.is_relayed || it.wanted.iter().all(Wanted::is_ready))
     }
 
     pub fn digests(&self, job: &JobId) -> Option<Vec<Hash>> {
-        self.jobs.get(job)?.wanted.iter().map(|it| Some(it.held()?.digest)).collect()
+        let mut named = self.groups(job).filter(|it| !it[0].is_inputs()).peekable();
+        named.peek()?;
+        let digests = |group: &[Wanted]| {
+            Option::<Vec<_>>::from_iter(group.iter().map(|it| Some(it.held()?.digest)))
+        };
+        named.map(|group| Some(source::tree(digests(group)?.into_iter()).0)).collect()
     }
 
     /// What the job's files take once they are unpacked.
@@ -118,12 +147,16 @@ impl Sources {
 
     /// The job's outcome is committed.
     pub fn note_ended(&mut self, job: JobId) {
-        let waiting = (job, JobId([0; 32]))..=(job, JobId([u8::MAX; 32]));
-        self.due.extend(self.local.extract_if(waiting, |_| true).map(|(_, job)| job));
+        for id in [job, job.short()] {
+            let waiting = (id, JobId([0; 32]))..=(id, JobId([u8::MAX; 32]));
+            self.due.extend(self.local.extract_if(waiting, |_| true).map(|(_, job)| job));
+        }
     }
 
     pub fn needs_rechecks(&self) -> bool {
-        !self.stuck.is_empty() || self.asker.lookups().next().is_some()
+        !self.stuck.is_empty()
+            || !self.await_left.is_empty()
+            || self.asker.lookups().next().is_some()
     }
 
     pub fn poll_timeout(&self, tick: Duration) -> Option<Duration> {
@@ -132,6 +165,7 @@ impl Sources {
 
     pub fn recheck(&mut self) -> impl Iterator<Item = LinkCommand> {
         self.due.extend(mem::take(&mut self.stuck).into_keys());
+        self.due.append(&mut self.await_left);
         self.asker.lookups()
     }
 
@@ -144,14 +178,29 @@ impl Sources {
         let unended = self.wanted(job).position(|it| !it.has_succeeded());
         let index = unended.or_else(|| self.wanted(job).position(|it| !it.is_ready()))?;
         let Source { worker, job: source, permit, .. } = self.jobs[job].wanted[index].source;
-        Some(match self.stuck.get(job) {
-            Some(why) => why.clone(),
-            None if permit.is_some() && self.asker.is_absent(worker) => Obstacle::SourceOff(source),
-            None if unended.is_none() => Obstacle::SourceFiles(source),
-            None if let Some(why) = self.asker.obstacle((*job, index)) => {
-                Obstacle::SourceHeld(clip(why.into()))
+        if let Some(why) = self.stuck.get(job) {
+            return Some(why.clone());
+        }
+        let late = &self.jobs[job].wanted[index];
+        let why = match self.asker.obstacle((*job, index)) {
+            _ if permit.is_some() && late.held().is_none() && self.asker.is_absent(worker) => {
+                Obstacle::SourceOff(source)
             }
+            _ if late.is_inputs() => return Some(Obstacle::InputsFromPool),
+            _ if unended.is_none() => Obstacle::SourceFiles(source),
+            Some(why) => Obstacle::SourceHeld(clip(why.into())),
             None => Obstacle::SourceUnfinished(source),
+        };
+        let count = |counts: fn(&Wanted) -> bool| -> usize {
+            let named = self.wanted(job).filter(|it| !it.is_inputs() && counts(it));
+            named.map(|it| it.source.files.len()).sum()
+        };
+        let ready = count(if unended.is_some() { Wanted::has_succeeded } else { Wanted::is_ready });
+        Some(match (count(|_| true), late.source.files.keys().next()) {
+            (all @ 2.., Some(late)) => {
+                Obstacle::Sources { why: why.into(), late: late.clone(), ready, all }
+            }
+            _ => why,
         })
     }
 
@@ -173,6 +222,10 @@ impl Sources {
 
     fn wanted(&self, job: &JobId) -> impl Iterator<Item = &Wanted> {
         self.jobs.get(job).into_iter().flat_map(|it| &it.wanted)
+    }
+
+    fn groups(&self, job: &JobId) -> impl Iterator<Item = &[Wanted]> {
+        self.jobs.get(job).into_iter().flat_map(|it| it.wanted.chunk_by(|a, b| a.group == b.group))
     }
 
     fn at(&mut self, (job, index): Slot) -> &mut Wanted {

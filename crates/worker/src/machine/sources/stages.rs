@@ -1,7 +1,7 @@
 //! Takes a waiting job through its steps, and lets go of its sources when it leaves them.
 
 use super::{
-    Borrower, Sources,
+    Borrower, MAX_SPARE, Sources,
     state::{Reach, Step, Wanted},
 };
 use crate::{
@@ -12,6 +12,9 @@ use bytesize::ByteSize;
 use sealrun_protocol::JobId;
 use sealrun_storage::Disk;
 use std::mem;
+
+/// Of one job's sources.
+const TRANSFERS_AT_ONCE: usize = 64;
 
 impl<D: Disk> Worker<D> {
     /// Call it when a job has changed stage.
@@ -36,14 +39,15 @@ impl<D: Disk> Worker<D> {
     /// Its pieces stay, and each source is asked again.
     pub(in crate::machine) fn reset_sources(&mut self, job: JobId) {
         self.leave_line(job);
-        let Sources { jobs, asker, local, stuck, spare, .. } = &mut self.sources;
+        let Sources { jobs, asker, local, stuck, spare, questions, .. } = &mut self.sources;
         let Some(borrower) = jobs.get_mut(&job) else { return };
-        (borrower.room, borrower.unpacked) = (None, 0);
+        (borrower.room, borrower.unpacked, borrower.is_relayed) = (None, 0, false);
         stuck.remove(&job);
         for (index, wanted) in borrower.wanted.iter_mut().enumerate() {
             wanted.stage = Reach::Unasked;
             asker.stop((job, index));
             spare.remove(&(job, index));
+            questions.remove(&(job, index));
             local.remove(&(wanted.source.job, job));
         }
     }
@@ -79,25 +83,40 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
         }
-        if sits_out || !self.has_turn(job) {
+        if self.pool.is_some() {
+            self.gather_outcomes(job);
+            return Ok(());
+        } else if sits_out || !self.has_turn(job) {
             slots.for_each(|slot| self.sources.set_aside(slot));
             return Ok(());
         }
         slots.clone().for_each(|slot| _ = self.sources.spare.remove(&slot));
+        let mut transfers = self.sources.wanted(&job).filter(|it| it.is_in_transfer()).count();
         for slot in slots.clone() {
-            if matches!(self.sources.at(slot).stage, Reach::Succeeded) && !self.ask(slot)? {
+            if matches!(self.sources.at(slot).stage, Reach::Succeeded)
+                && !self.sources.asker.is_asking(slot)
+                && !self.ask(slot)?
+            {
                 return Ok(());
             }
-            if self.sources.held(slot).is_some_and(|it| it.step == Step::Unlisted) {
+            if transfers < TRANSFERS_AT_ONCE
+                && self.sources.held(slot).is_some_and(|it| it.step == Step::Unlisted)
+            {
                 self.list(slot)?;
                 if !self.is_awaiting(job) {
                     return Ok(());
                 }
+                transfers += usize::from(self.sources.at(slot).is_in_transfer());
             }
         }
         if self.sources.wanted(&job).all(|it| it.extent().is_some()) && self.find_room_to_fetch(job)
         {
-            slots.for_each(|slot| self.fetch(slot));
+            for slot in slots {
+                if transfers < TRANSFERS_AT_ONCE && !self.sources.at(slot).is_in_transfer() {
+                    self.fetch(slot);
+                    transfers += usize::from(self.sources.at(slot).is_in_transfer());
+                }
+            }
             let bytes = self.sources.file_room(&job).disk;
             self.scheduler.job_mut(job).source_bytes = Some(bytes);
             self.set_stage(job, Stage::Queued);
@@ -132,7 +151,8 @@ impl<D: Disk> Worker<D> {
         let (active, Sources { jobs, turns, .. }) = (&self.scheduler[&job], &mut self.sources);
         let Borrower { wanted, line, .. } = jobs.get_mut(&job).expect("it has sources");
         if line.is_none() && wanted.iter().all(Wanted::has_succeeded) {
-            let lenders = wanted.iter().map(|it| it.source.worker).collect();
+            let lenders = (wanted.len() <= MAX_SPARE)
+                .then(|| wanted.iter().map(|it| it.source.worker).collect());
             let new = (active.user().into(), active.task().into(), lenders);
             turns.join(line.insert(new).clone(), job);
         }

@@ -1,8 +1,9 @@
 //! How far each of a job's sources has come.
 
-use crate::blobs::{Extent, Lender, Pick};
+use super::seeker::Clue;
+use crate::blobs::{ALL_FILES, Extent, Lender, Pick};
 use sealrun_protocol::{
-    BlobId, Hash, codec,
+    BlobId, Hash, JobId, codec,
     job::{Outcome, Payload, State, Verdict},
     source::Source,
 };
@@ -10,10 +11,20 @@ use sealrun_transfer::{
     piece_file::SLOT_BYTES,
     pieces::{Pieces, subtract},
 };
+use std::ops::Range;
 
 pub struct Wanted {
     pub source: Source,
     pub stage: Reach,
+    /// For a job of this worker, once it is found: the ID on its receipt.
+    pub job: JobId,
+    /// The indexes of its [group](sealrun_protocol::source::groups), and its path in that.
+    pub group: Range<usize>,
+    pub path: Vec<Hash>,
+    /// Made when the first of its group is asked for.
+    pub clue: Option<Clue>,
+    /// What this disk calls its copy of the source's blobs. A restart knows it from the request.
+    copy: Option<BlobId>,
 }
 
 pub enum Reach {
@@ -29,7 +40,7 @@ pub struct Held {
     pub digest: Hash,
     pub payload: Payload,
     pub pick: Pick,
-    /// For a blob of another worker.
+    /// For a large result of another worker.
     pub lender: Option<Lender>,
     pub step: Step,
     /// What an earlier run, or another job, has fetched of it. It is asked only if room is short.
@@ -39,19 +50,38 @@ pub struct Held {
 #[derive(PartialEq, Eq)]
 pub enum Step {
     Unlisted,
-    FetchingListing,
-    ReadingListing,
+    /// A tree's takes several turns of these two. Both have the pieces that were last asked for.
+    FetchingListing(Pieces),
+    ReadingListing(Pieces),
     Listed(Extent),
     Fetching(Extent),
     Ready(Extent),
 }
 
 impl Wanted {
-    /// What this disk calls its copy of the source's blob. A restart knows it from the request.
-    pub fn copy(&self) -> Option<BlobId> {
-        let Source { worker, job, permit, .. } = self.source;
+    pub fn new(source: Source, group: Range<usize>, path: Vec<Hash>) -> Self {
+        let Source { worker, job, permit, .. } = source;
         let hash = Hash::labelled("sealrun/1/loan", &[&codec::encode(&(worker, job))]);
-        permit.map(|_| BlobId(*hash.0.first_chunk().expect("a digest is longer")))
+        let copy = permit.map(|_| BlobId(*hash.0.first_chunk().expect("a digest is longer")));
+        Self { source, stage: Reach::Unasked, job, group, path, clue: None, copy }
+    }
+
+    pub fn copy(&self) -> Option<BlobId> {
+        self.copy
+    }
+
+    pub fn is_in_transfer(&self) -> bool {
+        self.held().is_some_and(|it| {
+            matches!(
+                it.step,
+                Step::FetchingListing(_) | Step::ReadingListing(_) | Step::Fetching(_)
+            )
+        })
+    }
+
+    /// Whether it stands for the large inputs of a pool's job.
+    pub fn is_inputs(&self) -> bool {
+        self.source.files.contains_key(ALL_FILES)
     }
 
     pub fn held(&self) -> Option<&Held> {

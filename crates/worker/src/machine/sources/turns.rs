@@ -14,8 +14,9 @@ const TURNS: usize = 64;
 /// Small inputs are fetched side by side, up to this.
 const AHEAD_BYTES: u64 = 64 << 20;
 
-/// A user, a task, and the workers of the sources.
-pub type Line = (String, String, BTreeSet<Address>);
+/// A user, a task, and the workers of the sources. Large joins have `None` there, and take one
+/// turn at a time, since each holds all its sources' outcomes in memory.
+pub type Line = (String, String, Option<BTreeSet<Address>>);
 
 #[derive(Default)]
 pub struct Turns(BTreeMap<Line, VecDeque<Place>>);
@@ -26,6 +27,10 @@ struct Place {
     bytes: u64,
     /// It fetches nothing then, so later jobs do not wait for it.
     lacks_room: bool,
+}
+
+fn turns_in(line: &Line) -> usize {
+    if line.2.is_some() { TURNS } else { 1 }
 }
 
 impl Turns {
@@ -42,15 +47,16 @@ impl Turns {
     }
 
     pub fn with_turns(&self, line: &Line) -> impl Iterator<Item = JobId> {
-        self.0.get(line).into_iter().flatten().take(TURNS).map(|it| it.job)
+        self.0.get(line).into_iter().flatten().take(turns_in(line)).map(|it| it.job)
     }
 
     /// Whether others wait for a turn, this job has the last, and all before it lack room.
     pub fn holds_last_usable_turn(&self, line: &Line, job: JobId) -> bool {
+        let turns = turns_in(line);
         self.0.get(line).is_some_and(|jobs| {
-            jobs.len() > TURNS
-                && jobs[TURNS - 1].job == job
-                && jobs.range(..TURNS - 1).all(|it| it.lacks_room)
+            jobs.len() > turns
+                && jobs[turns - 1].job == job
+                && jobs.range(..turns - 1).all(|it| it.lacks_room)
         })
     }
 

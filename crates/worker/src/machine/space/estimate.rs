@@ -93,7 +93,7 @@ fn promise(task: &Task, bytes: Option<u64>, disk_size: u64) -> Promise {
     let (mut room, least, most) = match bytes {
         Some(bytes) if bytes <= MAX_INLINE_BYTES as u64 => (Room::default(), ANY_RUN, 0),
         Some(bytes) => (Room::both(sealed(bytes.min(task.max_output()))), ANY_RUN, 0),
-        None if task.require_key => (Room::default(), FIRST_RUN, task.max_output()),
+        None if task.require_key => (Room::default(), FIRST_RUN, task.expected_output()),
         None => (Room::default(), FIRST_RUN, share(FIRST_RUN)),
     };
     if task.require_key {

@@ -3,12 +3,14 @@
 //! Room is promised before it is used. The results of started jobs come first, then the next jobs
 //! to start, and uploads get what is left.
 
+mod cache;
 mod estimate;
 mod quota;
 mod room;
 mod uploads;
 mod written;
 
+pub use cache::{Cache, Changes, Names};
 pub use estimate::Need;
 pub use room::{Promise, Room, Shortfall, Storage, sealed};
 pub use uploads::{Spare, Upload, Uploads, behind_inputs};

@@ -1,19 +1,18 @@
 //! Input files on their way to the worker.
 //!
-//! An upload runs only while it fits in the room that accepted jobs leave. Its bytes outlive its
-//! request: they are parked, for a later request to name again, until their room is needed.
+//! An upload runs only while it fits in the room that accepted jobs leave, and pins its blobs in
+//! the [`Cache`] only while it runs. Its bytes outlive its request, until their room is needed.
 
-use super::{Room, sealed};
+use super::{Cache, Names, Room, sealed};
 use crate::blobs::Call;
 use crate::machine::{Effect, gate::Obstacle, sessions::Caller};
 use sealrun_protocol::{
     BlobId, JobId,
-    job::{Blob, VerifiedRequest},
-    limits::RETENTION_MS,
+    job::{Payload, VerifiedRequest},
     timers::ABANDONED_AFTER,
 };
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
@@ -21,7 +20,6 @@ use std::{
 const MAX_UPLOADS: usize = 512;
 /// An upload takes several round trips however small it is, so a far user needs many at once.
 const MAX_UPLOADS_PER_USER: usize = 128;
-const MAX_PARKED: usize = 4096;
 
 type Effects = VecDeque<Effect>;
 
@@ -30,15 +28,14 @@ type Effects = VecDeque<Effect>;
 pub struct Upload {
     pub caller: Caller,
     pub request: VerifiedRequest,
-    pub blob: Blob,
+    pub names: Names,
 }
 
 #[derive(Default)]
 pub struct Uploads {
     /// Oldest first.
     open: Vec<Open>,
-    /// Bytes on the disk that no request names, and since when.
-    parked: BTreeMap<BlobId, (u64, Duration)>,
+    pub cache: Cache,
     /// Something has happened that may let another upload run.
     changed: bool,
 }
@@ -46,7 +43,6 @@ pub struct Uploads {
 struct Open {
     job: JobId,
     upload: Upload,
-    received: u64,
     running: bool,
     /// Verified, synced and mirrored, and not set aside since.
     is_stored: bool,
@@ -74,8 +70,20 @@ pub fn behind_inputs(result: Room, inputs: u64) -> Room {
     result.max(Room { disk: 0, mirrors: inputs })
 }
 
-fn evict(blob: BlobId) -> Effect {
-    Effect::Blobs(Call::Evict(blob))
+impl Upload {
+    fn inputs(&self) -> &Payload {
+        self.request.inputs.as_ref().expect("it names blobs")
+    }
+
+    fn expect(&self) -> Effect {
+        Effect::Blobs(Call::Expect(self.request.job(), self.request.user, self.inputs().blobs()))
+    }
+}
+
+impl Open {
+    fn is_bringing(&self, blob: BlobId) -> bool {
+        self.running && self.upload.names.ids().any(|id| id == blob)
+    }
 }
 
 impl Uploads {
@@ -87,16 +95,15 @@ impl Uploads {
         self.open.iter().find_map(|open| open.reason.as_ref())
     }
 
-    /// The request has been decided, and its job takes over the blob.
-    pub fn take(&mut self, job: JobId) -> Option<BlobId> {
-        self.remove(job).map(|open| open.upload.blob.id)
+    /// The request has been decided, and its job takes over the pins.
+    pub fn take(&mut self, job: JobId) {
+        self.changed = true;
+        self.open.retain(|open| open.job != job);
     }
 
     pub fn note_received(&mut self, blob: BlobId, bytes: u64, tick: Duration) {
-        match self.open.iter_mut().find(|open| open.upload.blob.id == blob) {
-            Some(open) => (open.received, open.heard_at) = (bytes, tick),
-            None => drop(self.parked.entry(blob).and_modify(|parked| parked.0 = bytes)),
-        }
+        self.cache.note_received(blob, bytes);
+        self.open.iter_mut().filter(|it| it.is_bringing(blob)).for_each(|it| it.heard_at = tick);
     }
 
     pub fn note_stored(&mut self, job: JobId) {
@@ -108,17 +115,9 @@ impl Uploads {
     }
 
     pub fn note_refused(&mut self, blob: BlobId) {
-        for open in self.open.iter_mut().filter(|it| it.running && it.upload.blob.id == blob) {
+        for open in self.open.iter_mut().filter(|it| it.is_bringing(blob)) {
             self.changed |= !mem::replace(&mut open.refused, true);
         }
-    }
-
-    /// An earlier run of the worker left these bytes.
-    pub fn note_found(&mut self, blob: BlobId, bytes: u64, tick: Duration) {
-        if self.open.iter().all(|open| open.upload.blob.id != blob) {
-            self.parked.insert(blob, (bytes, tick));
-        }
-        self.note_received(blob, bytes, tick);
     }
 
     pub fn note_change(&mut self) {
@@ -138,13 +137,6 @@ impl Uploads {
         self.open.iter().find(|open| open.job == job)?.reason.as_ref()
     }
 
-    /// Whether another request that is still valid names this blob.
-    pub fn has_rival(&self, job: JobId, blob: BlobId, has_passed: impl Fn(u64) -> bool) -> bool {
-        let is_rival =
-            |open: &Open| open.job != job && !has_passed(open.upload.request.deadline_ms);
-        self.open.iter().any(|open| open.upload.blob.id == blob && is_rival(open))
-    }
-
     /// Returns false if there are too many.
     pub fn expect(
         &mut self,
@@ -153,16 +145,9 @@ impl Uploads {
         tick: Duration,
         effects: &mut Effects,
     ) -> bool {
-        let (user, id) = (upload.caller.user, upload.blob.id);
-        // One whose deadline has just passed may still have the blob.
-        if let Some(expired) = self.open.iter().find(|it| it.upload.blob.id == id && it.job != job)
-        {
-            self.park(expired.job, tick, effects);
-        }
+        let user = upload.caller.user;
         if let Some(known) = self.open.iter_mut().find(|open| open.job == job) {
-            effects.extend(
-                known.running.then(|| Effect::Blobs(Call::Expect(job, upload.blob.clone()))),
-            );
+            effects.extend(known.running.then(|| upload.expect()));
             (known.upload, known.heard_at) = (upload, tick);
             return true;
         }
@@ -170,11 +155,9 @@ impl Uploads {
         if mine >= MAX_UPLOADS_PER_USER || self.open.len() >= MAX_UPLOADS {
             return false;
         }
-        let received = self.parked.remove(&id).map_or(0, |(bytes, _)| bytes);
         self.open.push(Open {
             job,
             upload,
-            received,
             running: false,
             is_stored: false,
             refused: false,
@@ -186,10 +169,11 @@ impl Uploads {
     }
 
     /// The request will not be accepted, or not now. What it has uploaded stays.
-    pub fn park(&mut self, job: JobId, tick: Duration, effects: &mut Effects) {
-        let Some(open) = self.remove(job) else { return };
-        effects.push_back(Effect::Blobs(Call::Park(open.upload.blob.id)));
-        self.parked.insert(open.upload.blob.id, (open.received, tick));
+    pub fn park(&mut self, job: JobId, time_ms: u64) {
+        if self.get(job).is_some() {
+            self.take(job);
+            self.cache.park(job, time_ms);
+        }
     }
 
     /// The requests whose clients have gone or whose deadlines have passed, and true for the latter.
@@ -200,54 +184,29 @@ impl Uploads {
         over.map(|open| (open.job, is_late(open))).collect()
     }
 
-    pub fn expire_parked(&mut self, tick: Duration, effects: &mut Effects) {
-        let mut excess = self.parked.len().saturating_sub(MAX_PARKED);
-        let old = self.parked.extract_if(.., |_, (_, since)| {
-            let is_excess = excess > 0;
-            excess -= usize::from(is_excess);
-            is_excess || tick >= *since + Duration::from_millis(RETENTION_MS)
-        });
-        effects.extend(old.map(|(blob, _)| evict(blob)));
-        self.changed = true;
-    }
-
-    /// A job that cannot start gets the room of parked uploads, then of those that are waiting.
-    pub fn give_way(&mut self, effects: &mut Effects) {
-        if self.has_parked() {
-            return self.drop_parked(effects);
-        }
-        for open in self.open.iter_mut().filter(|open| !open.running && open.received > 0) {
-            open.received = 0;
-            effects.push_back(evict(open.upload.blob.id));
-        }
-    }
-
-    pub fn has_parked(&self) -> bool {
-        !self.parked.is_empty()
-    }
-
-    pub fn drop_parked(&mut self, effects: &mut Effects) {
-        effects.extend(mem::take(&mut self.parked).into_keys().map(evict));
+    /// Whoever lacks room gets that of idle blobs, and last of all that of uploads which are waiting.
+    pub fn give_way(&mut self) {
+        let wanted = self.open.iter().flat_map(|open| open.upload.names.ids()).collect();
+        self.changed |= self.cache.clear(&wanted) || self.cache.clear(&BTreeSet::new());
     }
 
     /// Runs the uploads that fit in `left`, oldest first, and pauses the others. They leave room for
-    /// the largest `next_start`, and for their own jobs' results.
+    /// the largest `next_start`, and for their own jobs' results. Returns those that it has paused.
     pub fn schedule(
         &mut self,
         spare: Spare,
         for_result: impl Fn(&str) -> Room,
+        time_ms: u64,
         effects: &mut Effects,
-    ) {
+    ) -> Vec<(JobId, Caller)> {
         let Spare { mut left, mut next_start, mut is_alone, jobs_lack_mirrors } = spare;
-        let mut reclaim = false;
-        for Open { job, upload, received, running, is_stored, refused, reason, .. } in
-            &mut self.open
-        {
-            let (blob, whole) = (&upload.blob, sealed(upload.blob.len));
-            let with_it = next_start.max(Room::on_disk(whole));
-            let rest = Room { disk: whole.saturating_sub(*received), mirrors: whole };
+        let (mut reclaim, mut idle, mut paused) = (false, None, Vec::new());
+        let cache = &mut self.cache;
+        for Open { job, upload, running, is_stored, refused, reason, .. } in &mut self.open {
+            let with_it = next_start.max(Room::on_disk(sealed(upload.inputs().size())));
+            let rest = cache.needs(*job, &upload.names);
             let result = upload.request.task().map(&for_result).unwrap_or_default();
-            let own = rest + behind_inputs(result, whole);
+            let own = rest + behind_inputs(result, rest.mirrors);
             // A lone upload may take more than half, or it would never run.
             let mut needed = with_it + if is_alone { rest + result } else { own };
             // Mirrors promise a blob all its room at its first piece, so this one may have had it.
@@ -255,30 +214,34 @@ impl Uploads {
                 needed.mirrors = 0;
             }
             *reason = { left }.take(needed).err().map(Obstacle::Room);
-            if reason.is_none() {
+            match (mem::replace(running, reason.is_none()), &reason) {
+                (false, None) => {
+                    cache.pin(*job, upload.names.clone());
+                    effects.push_back(upload.expect());
+                    idle = None;
+                }
+                (true, Some(_)) => {
+                    cache.park(*job, time_ms);
+                    paused.push((*job, upload.caller));
+                    idle = None;
+                }
+                _ => {}
+            }
+            if *running {
                 (left, next_start, is_alone) = (left - own, with_it, false);
             } else {
-                let parked: u64 = self.parked.values().map(|parked| parked.0).sum();
-                reclaim |= (left + Room::on_disk(parked)).take(needed).is_ok();
-            }
-            match (mem::replace(running, reason.is_none()), &reason) {
-                (false, None) => effects.push_back(Effect::Blobs(Call::Expect(*job, blob.clone()))),
-                (true, Some(_)) => effects.push_back(Effect::Blobs(Call::Park(blob.id))),
-                _ => {}
+                let idle = *idle.get_or_insert_with(|| cache.idle_room());
+                reclaim |= (left + cache.reclaimable_for(idle, &upload.names)).holds(needed);
             }
             *is_stored &= *running;
             *refused &= *running;
             if *refused {
-                *reason = Some(Obstacle::MirrorsForInputs);
+                (*reason, reclaim) = (Some(Obstacle::MirrorsForInputs), true);
             }
         }
         if reclaim {
-            self.give_way(effects);
+            self.give_way();
         }
-    }
-
-    fn remove(&mut self, job: JobId) -> Option<Open> {
-        self.changed = true;
-        Some(self.open.remove(self.open.iter().position(|open| open.job == job)?))
+        paused
     }
 }

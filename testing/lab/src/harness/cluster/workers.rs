@@ -40,10 +40,7 @@ impl Cluster {
     }
 
     pub(super) fn make_worker(&self, index: usize, owner: &Home) -> Result<Worker> {
-        let dir = self.dir.join(format!("workers/{index}"));
-        let mut daemon = Daemon::new(&self.programs, dir, vec!["worker".into(), "run".into()]);
-        daemon.log = self.dir.join(format!("servers/worker{index}.log"));
-        daemon.env = self.shape.worker_env.clone();
+        let daemon = self.worker_daemon(index);
         let options = InitOptions {
             relays: self.urls.clone(),
             owner: owner.address(),
@@ -52,9 +49,26 @@ impl Cluster {
             ca: self.shape.ca.clone(),
         };
         let address = sealrun_worker::init(&daemon.dir, options)?;
+        self.configure(daemon, address, self.shape.slots)
+    }
+
+    pub(super) fn worker_daemon(&self, index: usize) -> Daemon {
+        let dir = self.dir.join(format!("workers/{index}"));
+        let mut daemon = Daemon::new(&self.programs, dir, vec!["worker".into(), "run".into()]);
+        daemon.log = self.dir.join(format!("servers/worker{index}.log"));
+        daemon.env = self.shape.worker_env.clone();
+        daemon
+    }
+
+    pub(super) fn configure(
+        &self,
+        daemon: Daemon,
+        address: Address,
+        slots: usize,
+    ) -> Result<Worker> {
         let path = daemon.dir.join("worker.toml");
         let settings = fs::read_to_string(&path)?;
-        fs::write(path, format!("slots = {}\n{settings}{}", self.shape.slots, self.tasks()))?;
+        fs::write(path, format!("slots = {slots}\n{settings}{}", self.tasks()))?;
         Ok(Worker { daemon, address })
     }
 
@@ -84,6 +98,12 @@ params.padding = {{ type = "string" }}
 command = [{script}, {counter}, "{{label}}", "0", "0", "{{bytes}}"]
 params.label = {{ type = "string" }}
 params.padding = {{ type = "string" }}
+params.bytes = {{ type = "int", min = 0 }}
+
+[tasks.sleep]
+command = [{script}, {counter}, "{{label}}", "{{sleep_ms}}", "0", "{{bytes}}"]
+params.label = {{ type = "string" }}
+params.sleep_ms = {{ type = "int", min = 0 }}
 params.bytes = {{ type = "int", min = 0 }}
 
 [tasks.script]

@@ -102,6 +102,7 @@ pub async fn run(stage: &Stage, options: &Options) -> Result<Verdict> {
     let after = cpu_ms(&cluster, &crowd)?;
     stage.say("all jobs have ended");
     attendance.leave(options.stay_s).await?;
+    stage.say("all machines are done");
 
     let (record, counter) = (crowd.record()?, fs::read_to_string(cluster.counter())?);
     let ideal = Ideal::new(&crowd.jobs[..flood_jobs], &counter, slots, spawn_us);

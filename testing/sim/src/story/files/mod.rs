@@ -11,15 +11,16 @@ use crate::{
     tree::{Node, Tree, noise},
     world::{Plan, RealFiles, Sizes, Stop, Who, World},
 };
-use sealrun_archive::{At, Inputs, Keep};
-use sealrun_client::{core::Draft, transfers::packing};
+use sealrun_archive::Inputs;
+use sealrun_client::{
+    core::Draft,
+    transfers::packing::{self, Packed},
+};
 use sealrun_protocol::{
-    JobId, Secret,
-    blob::{Shape, id_of},
-    job::Payload,
+    JobId,
     message::{ClientMessage, Stream},
 };
-use sealrun_transfer::{pack, stored::Stored};
+use sealrun_transfer::{segment::Sealer, stored::Stored};
 use std::time::Duration;
 
 pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
@@ -54,11 +55,11 @@ impl Story {
         let folder = self.files().path("sent", number).join("sample");
         plan.inputs.write(&folder).expect("room for files");
         let inputs = Inputs::scan([("reads".into(), folder.clone())].into()).expect("plain files");
-        let payload = self.pack(&inputs).expect("nothing changes them");
+        let Packed { payload, plain } = self.pack(&inputs).expect("nothing changes them");
         let draft = Draft {
             params: [("reads".into(), Inputs::value("reads", &folder))].into(),
             files: vec!["reads".into()],
-            plain_inputs: packing::plain(&inputs, &payload).expect("nothing changes them"),
+            plain_inputs: plain,
             inputs: Some(payload),
             ..self.draft("files")
         };
@@ -67,20 +68,19 @@ impl Story {
         (job, plan)
     }
 
-    /// As [`packing::pack`], but with a key from the seed and a spool on the fake disk.
-    fn pack(&mut self, inputs: &Inputs) -> Result<Payload, sealrun_archive::Error> {
-        let layout = inputs.layout(Keep::All)?;
-        let (len, read) = (layout.manifest.len(), |bytes: &mut [u8], at| layout.read_at(bytes, at));
-        if let Some(inline) = pack::inline(len, &read)? {
-            return Ok(inline);
+    /// Its spool is on the fake disk.
+    fn pack(&mut self, inputs: &Inputs) -> Result<Packed, sealrun_archive::Error> {
+        if let Some(packed) = packing::inline(inputs)? {
+            return Ok(packed);
         }
-        let key = Secret(self.world.dice.rng().bytes());
-        let spool =
-            Stored::in_folder(self.world.clients[0].disk.folder("spool"), id_of(&key), |_| {});
-        self.files().spools.insert(id_of(&key), spool.clone());
-        let store =
-            |pieces: &[_]| spool.write(Shape { len }.pieces(), pieces).map(drop).at("spool");
-        pack::seal(len, &read, key, store).map(Payload::Blob)
+        let client = &self.world.clients[0];
+        let sealer = Sealer::for_inputs(&client.user, self.world.worker.address());
+        let spool = client.disk.folder("spool");
+        let packed = packing::seal(inputs, &sealer, &*spool, &[])?;
+        for id in packed.payload.blob_ids() {
+            self.files().spools.insert(id, Stored::in_folder(spool.clone(), id, |_| {}));
+        }
+        Ok(packed)
     }
 
     /// Now and then the worker dies while it packs.

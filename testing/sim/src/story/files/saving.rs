@@ -5,13 +5,15 @@ use crate::{
     story::{Story, questions::require},
     tree::{Node, Tree},
 };
-use sealrun_archive::{Error, Header, Inline, Manifest, Saved, Staging};
+use futures_util::FutureExt;
+use sealrun_archive::{Error, Filter, Saved};
 use sealrun_client::Proof;
-use sealrun_protocol::{
-    JobId,
-    job::{Blob, Payload},
+use sealrun_protocol::{JobId, job::Payload};
+use sealrun_transfer::{
+    pieces::{Piece, Pieces},
+    reading::{Load, Loading, Package, Saving, Selected},
+    sequence::Sequence,
 };
-use sealrun_transfer::{pieces::Piece, seal::Opener};
 use std::{fs, path::Path, sync::Arc};
 
 impl Story {
@@ -24,19 +26,13 @@ impl Story {
         let (dir, pieces) = (self.files().path("saved", job), self.download(result)?);
         let unsaved = |error: Error| Violation { promise: Promise::P5, what: error.to_string() };
         let read = || Tree::read(&dir).expect("a folder");
-        let (first, rest) = pieces.split_at(self.world.dice.below(pieces.len()));
-        if let Payload::Blob(blob) = result {
-            stage(blob, &pieces, first, &dir).map_err(unsaved)?;
-            require(read().0.is_empty(), Promise::P5, "a file has its name before it is whole")?;
-        }
-        if let Payload::Blob(blob) = result {
-            self.spoil_partial_files(job, blob, &pieces, first.len())?;
-        }
-        let save = |new| match result {
-            Payload::Inline(bytes) => Inline::read(bytes)?.unpack(&dir),
-            Payload::Blob(blob) => stage(blob, &pieces, new, &dir)?.finish(),
-        };
-        let Saved { stdout, .. } = save(rest).map_err(unsaved)?;
+        let first = &pieces[..self.world.dice.below(pieces.len())];
+        let begun = stage(result, &Filter::All, &pieces, &dir).and_then(|it| it.store(first));
+        begun.map_err(unsaved)?;
+        require(read().0.is_empty(), Promise::P5, "a file has its name before it is whole")?;
+        self.spoil_partial_files(job, result, &pieces, first.len())?;
+        let save = || resume(result, &Filter::All, &pieces, &dir);
+        let Saved { stdout, .. } = save().map_err(unsaved)?;
         let mut tree = read();
         self.check_proof(job, &dir, true)?;
 
@@ -45,11 +41,17 @@ impl Story {
         if let Some((path, Node::File(bytes, _))) =
             self.world.dice.any(Vec::from_iter(tree.0.iter().filter(is_filled)))
         {
+            let only = Filter::Only(vec![path.to_string_lossy().parse().expect("a plain path")]);
+            let alone = self.files().path("alone", job);
+            resume(result, &only, &pieces, &alone).map_err(unsaved)?;
+            let is_same = fs::read(alone.join(path)).is_ok_and(|it| it == *bytes);
+            require(is_same, Promise::P5, "a file that is saved alone has other bytes")?;
+
             let mut edited = bytes.clone();
             edited[self.world.dice.below(bytes.len())] ^= 1;
             fs::write(dir.join(path), &edited).expect("it is there");
             self.check_proof(job, &dir, false)?;
-            let is_spared = matches!(save(&pieces), Err(Error::Exists(_)));
+            let is_spared = matches!(save(), Err(Error::Exists(_)));
             let is_spared = is_spared && fs::read(dir.join(path)).is_ok_and(|it| it == edited);
             require(
                 is_spared,
@@ -58,7 +60,7 @@ impl Story {
             )?;
             fs::remove_file(dir.join(path)).expect("it is there");
             self.check_proof(job, &dir, false)?;
-            save(&pieces).map_err(unsaved)?;
+            save().map_err(unsaved)?;
             require(read() == tree, Promise::P5, "a file that was removed is not saved again")?;
         }
         match stdout.and_then(|it| tree.0.remove(it.strip_prefix(&dir).ok()?)) {
@@ -71,12 +73,13 @@ impl Story {
     fn spoil_partial_files(
         &mut self,
         job: JobId,
-        blob: &Blob,
+        result: &Payload,
         pieces: &[Piece],
         count: usize,
     ) -> Result<(), Violation> {
         let (dir, (first, rest)) = (self.files().path("spoilt", job), pieces.split_at(count));
-        let staging = stage(blob, pieces, first, &dir).expect("room for files");
+        let saving = stage(result, &Filter::All, pieces, &dir).expect("room for files");
+        saving.store(first).expect("room for files");
         let inside =
             |dir: &Path| fs::read_dir(dir).expect("a folder").flatten().map(|it| it.path());
         for partial in inside(&dir).flat_map(|stage| inside(&stage)) {
@@ -87,19 +90,20 @@ impl Story {
             };
             spoilt.expect("it is there");
         }
-        let write = |_: &_, plain: &_, offset| staging.write_at(plain, offset);
-        let saved =
-            Opener::new(blob).and_then(|it| it.open(rest, write)).and_then(|_| staging.finish());
-        drop(staging);
+        let saved = saving.store(rest).and_then(|_| saving.finish());
         if saved.is_ok() { self.check_proof(job, &dir, true) } else { Ok(()) }
     }
 
     fn download(&mut self, result: &Payload) -> Result<Vec<Piece>, Violation> {
-        let Some(blob) = result.blob() else { return Ok(Vec::new()) };
-        let mirrors = self.mirrors(true);
-        self.world.download(0, blob, &mirrors);
-        self.until("a result cannot be fetched", |it| Ok(it.world.has_downloaded(0, blob.id)))?;
-        Ok(self.files().downloaded.remove(&blob.id).unwrap_or_default())
+        let (mirrors, blobs, mut all) = (self.mirrors(true), result.blobs(), Vec::new());
+        for (number, blob) in blobs.iter().enumerate() {
+            self.world.download(0, blob, &mirrors);
+            self.until("a result cannot be fetched", |it| Ok(it.world.has_downloaded(0, blob.id)))?;
+            let first = Sequence::of(&blobs).pieces_of(number).start;
+            let pieces = self.files().downloaded.remove(&blob.id).into_iter().flatten();
+            all.extend(pieces.map(|(index, sealed)| (first + index, sealed)));
+        }
+        Ok(all)
     }
 
     fn check_proof(&self, job: JobId, dir: &Path, is_untouched: bool) -> Result<(), Violation> {
@@ -111,15 +115,34 @@ impl Story {
     }
 }
 
-/// Writes the `new` pieces, in the order in which they came. The listing is in the first of `all`.
-fn stage(blob: &Blob, all: &[Piece], new: &[Piece], dir: &Path) -> Result<Staging, Error> {
-    let (first, mut head) = (all.iter().find(|it| it.0 == 0).cloned(), Vec::new());
-    Opener::new(blob)?.open(first.as_slice(), |_, plain, _| {
-        head.extend_from_slice(&plain[..Header::decode(plain)?.manifest_len()]);
-        Ok(())
-    })?;
-    let manifest = Arc::new(Manifest::decode(&head, blob.len)?);
-    let staging = Staging::open(dir, Payload::Blob(blob.clone()).content(), manifest)?;
-    Opener::new(blob)?.open(new, |_, plain, offset| staging.write_at(plain, offset))?;
-    Ok(staging)
+/// All of a result's pieces, in the order in which they came.
+struct Downloaded<'a>(&'a [Piece]);
+
+impl Downloaded<'_> {
+    fn among(&self, wanted: &Pieces) -> Vec<Piece> {
+        self.0.iter().filter(|piece| wanted.contains(&piece.0)).cloned().collect()
+    }
+}
+
+impl Load for Downloaded<'_> {
+    async fn fill(&mut self, loading: &Arc<Loading>, wanted: Pieces) -> Result<(), Error> {
+        loading.store(&self.among(&wanted)).map(drop)
+    }
+}
+
+fn stage(result: &Payload, filter: &Filter, all: &[Piece], dir: &Path) -> Result<Saving, Error> {
+    let package = Package::new(result.clone(), None)?;
+    let selected = Selected::read(&package, filter, &mut Downloaded(all)).now_or_never();
+    let selected = selected.expect("it never waits")?;
+    let staging = selected.selection.stage(dir, result.content())?;
+    Saving::new(package, selected, staging)
+}
+
+/// As a client does, it takes only the pieces that the folder turns out to lack.
+fn resume(result: &Payload, filter: &Filter, all: &[Piece], dir: &Path) -> Result<Saved, Error> {
+    let (saving, all) = (stage(result, filter, all, dir)?, Downloaded(all));
+    saving.store(&all.among(&saving.read_back(0..saving.parts())))?;
+    saving.read_back(0..saving.parts());
+    saving.store(&all.among(&saving.reading.restart()))?;
+    saving.finish()
 }

@@ -6,6 +6,7 @@ mod expiry;
 mod host;
 pub mod keys;
 mod people;
+pub mod pools;
 mod races;
 #[cfg(test)]
 mod scripted;
@@ -76,21 +77,27 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
 }
 
 impl FleetStory {
-    fn begin(mut dice: Dice, name: &'static str) -> Result<Self, Violation> {
+    fn begin(dice: Dice, name: &'static str) -> Result<Self, Violation> {
+        let mut fleet = Self::with_laptops(dice, name)?;
+        fleet.set_up().map(|()| fleet)
+    }
+
+    fn with_laptops(mut dice: Dice, name: &'static str) -> Result<Self, Violation> {
         let nodes = dice.pick(&[3, 3, 3, 4, 5]);
         let story = Story::new(World::new(dice, nodes, TASKS.into()), false);
         let mut fleet = Self { story, host: Default::default(), people: Default::default() };
         fleet.story.world.report.count(name);
         fleet.story.calm()?;
-        fleet.set_up().map(|()| fleet)
-    }
-
-    fn set_up(&mut self) -> Result<(), Violation> {
-        let world = &mut self.story.world;
+        let world = &mut fleet.story.world;
         for laptop in 0..LAPTOPS {
             world.fleet.laptops.push(Laptop::new(Identity::generate(&mut world.dice.rng())));
             world.boot_later(Who::Laptop(laptop), 5);
         }
+        Ok(fleet)
+    }
+
+    fn set_up(&mut self) -> Result<(), Violation> {
+        let world = &mut self.story.world;
         world.found_fleet(ADA, "ada");
         world.run_for(Duration::from_millis(10))?;
         self.edit(ADA, |edit| {

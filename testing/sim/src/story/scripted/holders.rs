@@ -226,6 +226,7 @@ fn restart_under_an_upload(
     away_s: [u64; 3],
 ) -> Result<(u64, u64), Violation> {
     let mut story = Story::settled(seed)?;
+    let earlier = [0, 1, 2].map(|node| story.world.durable_pieces(node));
     let slots = |story: &Story| {
         [0, 1, 2].map(|node| story.world.nodes[node].disk.used_bytes() / SLOT_BYTES as u64)
     };
@@ -247,7 +248,8 @@ fn restart_under_an_upload(
     }
     // What is sent before the nodes are back is lost.
     story.world.run_for(Duration::from_millis(900))?;
-    let [ahead, behind] = [prompt, late].map(|node| story.world.most_durable_pieces(node));
+    let [ahead, behind] =
+        [prompt, late].map(|node| story.world.durable_pieces(node) - earlier[node]);
     // Either of two holders that come back together may answer first.
     let held = if away_s[1] < away_s[2] { ahead } else { ahead.min(behind) };
     let (missing, sent) = (1500 - held, story.pieces_sent());

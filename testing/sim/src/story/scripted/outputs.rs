@@ -125,7 +125,7 @@ impl Story {
     fn with_a_job_of(seed: u64, pieces: u32) -> Result<(Self, Site, JobId), Violation> {
         let mut story = Self::settled(seed)?;
         let (draft, world) = (story.draft("slow"), &mut story.world);
-        world.supervisors_survive_percent = 100;
+        (world.supervisors_survive_percent, world.in_place_percent) = (100, 100);
         world.copies[0].as_mut().expect("the only one").site.outputs.is_tight = true;
         let backup = world.copies[0].as_ref().expect("the only one").site.copy();
         world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });

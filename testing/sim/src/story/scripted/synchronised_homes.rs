@@ -343,6 +343,8 @@ fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
             fleet,
             knows_rows: None,
             list_key: None,
+            load: None,
+            takes_replacements: None,
         };
         let records = vec![
             Record::Worker(worker.public().clone()),

@@ -3,6 +3,7 @@
 mod ending;
 mod host;
 mod rewinding;
+mod shares;
 mod shim;
 
 pub use host::Handovers;
@@ -46,6 +47,7 @@ struct Sockets {
     offers: VecDeque<(Ticket, JobId)>,
     stops: Vec<(u16, Stop)>,
     commands: Vec<(JobId, Vec<String>)>,
+    shares: Vec<(JobId, shares::Share)>,
 }
 
 pub enum Event {
@@ -60,6 +62,7 @@ impl Wires for Sockets {
         }
         self.offers.push_back((offer.ticket, offer.launch.job));
         self.commands.push((offer.launch.job, offer.launch.args.clone()));
+        self.shares.extend(shares::Share::of(&offer.launch).map(|it| (offer.launch.job, it)));
         Ok(())
     }
 
@@ -172,6 +175,7 @@ impl World {
         }
         queue.refill();
         let commands = mem::take(&mut queue.wires.commands);
+        let shares = mem::take(&mut queue.wires.shares);
         let (stops, offers) = (mem::take(&mut queue.wires.stops), queue.wires.offers.len());
         if queue.needs_supervisor() && !mem::replace(is_waking, true) {
             let delay = self.dice.micros(20, 5000);
@@ -184,6 +188,7 @@ impl World {
         for (job, args) in commands {
             self.checker.note_facts(job, |facts| facts.args = args);
         }
+        self.shims.shares.extend(shares.into_iter().map(|(job, it)| ((supervisor, job), it)));
         self.wake_idle_shims(supervisor, offers);
     }
 

@@ -7,7 +7,7 @@ use crate::{
     world::{Input, Trap, Who, World, output::Files},
 };
 use sealrun_archive as archive;
-use sealrun_protocol::JobId;
+use sealrun_protocol::{JobId, job::Span};
 use sealrun_runner::{
     End, Finished, Output, ShimId, SupervisorId,
     machine::{Claims, Draft, Slot, Status, Stop, Ticket, Verdict},
@@ -23,6 +23,7 @@ pub struct Shims {
     all: BTreeMap<ShimId, Shim>,
     /// The copy in which each supervisor ran.
     pub(super) places: BTreeMap<SupervisorId, usize>,
+    pub(super) shares: BTreeMap<(SupervisorId, JobId), super::shares::Share>,
     /// Numbers steps, so that only a shim's latest counts.
     steps: u64,
 }
@@ -80,6 +81,12 @@ impl Shims {
             .values()
             .flat_map(|it| &it.job)
             .any(|it| it.id == job && it.phase == Phase::Running)
+    }
+
+    fn running_in(&self, copy: usize) -> Vec<(SupervisorId, JobId)> {
+        let here = self.all.iter().filter(|(_, it)| it.copy == copy);
+        let jobs = here.filter_map(|(id, it)| Some((id.supervisor, it.job.as_ref()?)));
+        jobs.filter(|(_, job)| job.phase == Phase::Running).map(|(id, job)| (id, job.id)).collect()
     }
 
     pub fn has_any_of(&self, supervisor: SupervisorId) -> bool {
@@ -330,10 +337,14 @@ impl World {
             self.copy(copy).site.outputs.stand_in_for(job);
         }
         let site = &mut self.copies[copy].as_mut().expect("it has a shim").site;
-        let written = site.outputs.run_task(job, !is_sure, &mut self.dice);
+        let written = site.outputs.run_task(job, !is_sure, !self.are_tasks_sure, &mut self.dice);
+        let time = time + written.tree_content().map_or(Duration::ZERO, |_| self.instrument_time);
         let task = self.job(id);
         (task.phase, task.began, task.until, task.written) =
             (Phase::Running, now, now + time, written);
+        if self.has_needs {
+            self.check_shares(copy, job, &self.shims.running_in(copy));
+        }
         self.spring(copy, Trap::Spawn);
     }
 
@@ -364,6 +375,7 @@ impl World {
     fn end_task(&mut self, id: ShimId) {
         let (now, copy, task) = (self.now, self.shim(id).copy, self.job(id));
         let (job, ran_for, files) = (task.id, now - task.began, task.written.payload());
+        let as_tree = task.written.tree_content();
         let (end, mut remarks) = mem::take(&mut task.verdict).finish();
         if task.phase == Phase::Running && end != End::Lost {
             self.checker.note_instrument_clear(Some(job));
@@ -379,12 +391,16 @@ impl World {
                 output = Output::Memory { stdout, stderr: Vec::new() };
                 payload
             });
-            self.checker.note_exit(job, code, &payload, now);
+            let as_tree = self.files.as_ref().and_then(|it| it.tree_content(job)).or(as_tree);
+            self.checker.note_exit(job, code, &payload, as_tree, now);
         }
         remarks.may_start_later &= self.dice.percent(70);
+        let [started_ms, exited_ms] = [now - ran_for, now].map(|it| it.as_millis() as u64);
+        let ran = Span { started_ms, exited_ms, cpu_ms: None, peak_memory_bytes: None };
+        let ran = self.times_runs.then_some(ran);
         self.report_end(
             id,
-            Finished { job, end, ran_for, cpu_time: ran_for, output, remarks, ran: None },
+            Finished { job, end, ran_for, cpu_time: ran_for, output, remarks, ran },
         );
     }
 

@@ -2,6 +2,7 @@
 
 mod copies;
 mod doubts;
+mod inputs;
 mod lies;
 mod reclaims;
 mod rounds;
@@ -131,4 +132,55 @@ fn former_members_keep_a_result_until_the_members_have_it() -> Told {
     it.await_all_clear()?;
     it.check_estate()?;
     it.read_estate()
+}
+
+#[test]
+fn a_worker_that_wakes_and_dials_again_before_it_finds_its_new_set_has_no_gap() -> Told {
+    for seed in 0..8 {
+        let (mut it, [a, b, _]) = Absence::settled(seed, 5)?;
+        it.go_away(Return::Wakes);
+        [a, b].into_iter().for_each(|node| it.drain(node));
+        [a, b].into_iter().try_for_each(|node| it.retire_once_drained(node))?;
+        it.await_all_clear()?;
+        it.world().nodes.iter_mut().for_each(|node| node.lag = SECOND / 3);
+        it.world().resume(WORKER);
+        it.run_for(SECOND / 8 * (seed as u32 + 1))?;
+        it.world().hang_up(WORKER);
+        it.run_for(A_WHILE)?;
+        let pauses = it.world().status(0).expect("it is running").pauses;
+        require(
+            pauses.is_empty(),
+            Promise::Progress,
+            format!("it waits for its owner: {pauses:?}"),
+        )?;
+        it.start_a_reagent()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_last_copy_that_missed_a_compaction_holds_back_the_all_clear() -> Told {
+    for seed in 0..3 {
+        let (mut it, [a, b, c]) = Absence::settled(seed, 3)?;
+        it.world().set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
+        it.world().refuse_blobs(c, true);
+        it.estate.results = it.run_reagents(OWNER)?;
+        it.world().leap(super::DAY);
+        it.run_for(A_WHILE)?;
+        it.world().switch_off(Who::Node(a));
+        it.world().leap(9 * super::DAY);
+        it.run_for(A_WHILE)?;
+        it.world().switch_off(WORKER);
+        it.world().refuse_blobs(c, false);
+        it.replace_disk(b);
+        it.world().switch_on(Who::Node(a));
+        it.run_for(4 * A_WHILE)?;
+        if it.withheld_all_clear().is_none() {
+            it.check_estate()?;
+        }
+        it.world().switch_on(WORKER);
+        it.await_all_clear()?;
+        it.check_estate()?;
+    }
+    Ok(())
 }

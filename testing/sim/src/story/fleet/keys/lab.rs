@@ -123,7 +123,7 @@ impl Lab {
     }
 
     /// To every copy of its worker.
-    fn send(&mut self, job: JobId) {
+    pub fn send(&mut self, job: JobId) {
         let (Order { worker, request, cancel, .. }, world) =
             (&self.orders[&job], &mut self.fleet.story.world);
         let kind = if *cancel { ClientMessage::Cancel } else { ClientMessage::Submit };

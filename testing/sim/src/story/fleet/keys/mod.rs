@@ -3,6 +3,7 @@
 
 mod admin;
 mod lab;
+mod replacements;
 #[cfg(test)]
 mod scripted;
 mod settings;
@@ -35,6 +36,7 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
     lab.await_coordinator()?;
     lab.send_from_two_processes()?;
     lab.cancel_and_switch_off()?;
+    lab.replace_in_a_race()?;
     lab.free_a_claim(true)?;
     lab.free_a_claim(false)?;
     lab.switch_off_while_asking()?;

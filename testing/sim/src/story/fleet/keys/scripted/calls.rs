@@ -146,6 +146,26 @@ fn a_worker_that_goes_back_with_its_mirrors_is_refused_its_own_key() -> Told {
 }
 
 #[test]
+fn a_worker_that_goes_back_to_before_a_replacement_is_refused_another() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    let key = lab.new_key();
+    let old = lab.cancel_in_queue(key)?;
+    let (past, backup) = (lab.world().past(), lab.instrument(0).copy());
+    lab.replace(old);
+    lab.finish()?;
+    lab.expect_start(key, "its replacement did not run")?;
+    lab.restore(0, backup);
+    lab.hide_all_since(&past);
+    lab.calm()?;
+    for _ in 0..2 {
+        lab.replace(old);
+        lab.finish()?;
+        lab.idle(2)?;
+    }
+    lab.expect_taken(1, key)
+}
+
+#[test]
 fn a_key_outlasts_the_compaction_of_the_coordinators_journal() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let keys = (0..40).map(|_| lab.spend(0)).collect::<Told<Vec<_>>>()?;

@@ -7,6 +7,7 @@ mod left;
 mod offices;
 mod padding;
 mod relay;
+mod replaced;
 mod settings;
 mod tasks;
 

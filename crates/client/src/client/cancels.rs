@@ -1,0 +1,151 @@
+//! Cancelling a job or a set of jobs, and waiting for the workers' answers.
+
+use super::{
+    Client, Spec,
+    store::{Target, Transaction},
+    submit::Outline,
+    updates::Goal,
+};
+use crate::{Error, Job, Result, core::Draft};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use sealrun_protocol::{Address, JobId, cancel_set::Reach};
+use std::collections::{HashMap, HashSet};
+
+/// A job from another machine takes a round trip or two to find.
+pub(super) const LOOKUPS_AT_ONCE: usize = 256;
+
+impl Client {
+    /// Cancels a job, given as for [`Client::resolve`]. Returns once the cancel is durable.
+    ///
+    /// Wait for the returned job to learn whether it had started. Cancelling `WORKER/KEY` before any
+    /// request has that key spends it, so that none ever runs.
+    pub async fn cancel(&self, reference: &str) -> Result<JobId> {
+        let Some((worker, key)) = reference.split_once('/') else {
+            let job = self.own_job(reference).await?;
+            self.link();
+            return self.transact(move |transaction| transaction.cancel(job)).await;
+        };
+        let (worker, key) = (self.find_worker(worker).await?, key.to_string());
+        self.freshen(worker, &[]).await?;
+        let spent_by = self.job_to_cancel(worker, &key).await?;
+        self.link();
+        self.transact(move |transaction| transaction.cancel_key(worker, key, spent_by)).await
+    }
+
+    /// Like [`Client::cancel`], for all of these jobs or none. Each worker cancels its share at once,
+    /// so that none starts in a slot that another has freed.
+    pub async fn cancel_many(&self, references: Vec<String>, reach: Reach) -> Result<Vec<JobId>> {
+        let names = references.iter().filter_map(|it| Some(it.split_once('/')?.0.into()));
+        let workers = &self.fresh_workers(names.collect()).await?;
+        let target = |reference: String| async move {
+            match reference.split_once('/') {
+                Some((worker, key)) => Ok(Target::Key(workers[worker], key.into(), None)),
+                None => self.own_job(&reference).await.map(Target::Job),
+            }
+        };
+        let targets = stream::iter(references).map(target).buffered(LOOKUPS_AT_ONCE);
+        self.cancel_targets(targets.try_collect().await?, reach).await
+    }
+
+    /// Like [`Client::cancel_many`], for the jobs that these specs have led to, or would. Each needs a
+    /// key or an [intent](Spec::intent).
+    pub async fn cancel_specs(&self, specs: Vec<Spec>, reach: Reach) -> Result<Vec<JobId>> {
+        let workers =
+            &self.fresh_workers(specs.iter().map(|it| it.worker.clone()).collect()).await?;
+        let target = |(index, spec): (usize, Spec)| async move {
+            self.spec_target(workers[&spec.worker], spec).await.map_err(Error::at_index(index))
+        };
+        let targets = stream::iter(specs).enumerate().map(target).buffered(LOOKUPS_AT_ONCE);
+        self.cancel_targets(targets.try_collect().await?, reach).await
+    }
+
+    /// Waits after a [`Client::cancel`]: until the job is over or, with `leave` or for a job that was
+    /// left, until the mirrors of a worker that is off have the cancel.
+    pub async fn cancelled(&self, id: JobId, leave: bool) -> Result<Job> {
+        if self.leave_cancels(&[id], leave).await? {
+            let job = self.leave(id).await?;
+            if !job.state.is_over() {
+                return Ok(job);
+            }
+        }
+        self.wait(id).await
+    }
+
+    /// Likewise for a set. It does not wait for a running job that [`Reach::Queued`] has spared.
+    pub async fn all_cancelled(&self, ids: &[JobId], leave: bool) -> Result<()> {
+        if !self.leave_cancels(ids, leave).await? {
+            let mut answers = self.follow(ids, Goal::Cancelled).await?;
+            while answers.next().await.transpose()?.is_some() {}
+        }
+        Ok(())
+    }
+
+    /// Returns false if they are not to be left.
+    async fn leave_cancels(&self, ids: &[JobId], leave: bool) -> Result<bool> {
+        let asked = ids.to_vec();
+        let cancelled = self.with_jobs(ids.to_vec(), move |state| {
+            let (book, mut jobs) = (state.core.book(), Vec::new());
+            // A cancel by key is a request of its own, and one by ID may have taken twins along.
+            for (job, entry) in asked.into_iter().filter_map(|id| book.answering(id)) {
+                jobs.extend(entry.key.iter().flat_map(|key| book.keyed(entry.worker, key)));
+                jobs.extend(entry.key.is_none().then_some((job, entry)));
+            }
+            jobs.retain(|(_, entry)| entry.is_open());
+            let was_left = jobs.iter().any(|(_, entry)| entry.left);
+            (was_left, Vec::from_iter(jobs.into_iter().filter(|it| it.1.cancel).map(|it| it.0)))
+        });
+        let (was_left, jobs) = cancelled.await?;
+        if leave || was_left {
+            let mut left = self.leave_many(&jobs).await?;
+            while left.next().await.transpose()?.is_some() {}
+        }
+        Ok(leave || was_left)
+    }
+
+    async fn cancel_targets(&self, targets: Vec<Target>, reach: Reach) -> Result<Vec<JobId>> {
+        // In one turn at the outbox, since the set's jobs go on starting meanwhile.
+        let narrow = |transaction: &mut Transaction| {
+            targets.into_iter().map(|it| transaction.narrow(it)).collect()
+        };
+        let narrowed: Vec<_> = self.look(narrow).await?;
+        let ask = |(target, is_in_doubt)| async move {
+            match target {
+                Target::Key(worker, key, _) if is_in_doubt => {
+                    self.job_to_cancel(worker, &key).await.map(|job| Target::Key(worker, key, job))
+                }
+                target => Ok(target),
+            }
+        };
+        let targets =
+            stream::iter(narrowed).map(ask).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        self.link();
+        self.transact(move |transaction| transaction.cancel_set(targets, reach)).await
+    }
+
+    async fn own_job(&self, reference: &str) -> Result<JobId> {
+        let job = self.resolve(reference).await?;
+        self.refuse_colleagues(job).await.map(|_| job)
+    }
+
+    async fn fresh_workers(&self, names: HashSet<String>) -> Result<HashMap<String, Address>> {
+        let find = |name: String| async move {
+            let worker = self.find_worker(&name).await?;
+            self.freshen(worker, &[]).await.map(|_| (name, worker))
+        };
+        try_join_all(names.into_iter().map(find)).await.map(HashMap::from_iter)
+    }
+
+    async fn spec_target(&self, worker: Address, spec: Spec) -> Result<Target> {
+        let Outline { mut draft, urls, .. } =
+            self.outline(worker, Spec { leave: false, ..spec })?;
+        // A row whose sources are neither accepted nor left was never sent.
+        if let Some(intent) = draft.intent
+            && let Ok(sources) = self.named_sources((worker, None), urls).await
+        {
+            let mut sent = Draft { sources, ..draft.clone() };
+            self.keep_earlier_names(&mut sent).await?;
+            draft.intent = Some(self.intent_for_sources(intent, &sent).await?);
+        }
+        Ok(Target::Row(draft.into()))
+    }
+}

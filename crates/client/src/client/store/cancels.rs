@@ -1,0 +1,169 @@
+//! What a user's cancels commit.
+
+use super::Transaction;
+use crate::{
+    Error, Result,
+    core::{Draft, Entry, Fact, Record},
+};
+use sealrun_protocol::{
+    Address, JobId,
+    cancel_set::Reach,
+    job::{Action, Verdict},
+    limits::MAX_LIFETIME_MS,
+};
+
+/// One thing that a set of cancels names.
+pub enum Target {
+    Job(JobId),
+    /// With the user's job that the worker has just named for it.
+    Key(Address, String, Option<JobId>),
+    /// A row with an intent, or one with a key before it is [narrowed](Transaction::narrow). If it has
+    /// no job yet, it gets a cancelled one, since another process may be about to send it.
+    Row(Box<Draft>),
+}
+
+/// What answers for a target.
+enum Answer {
+    Job(JobId),
+    New(Box<Draft>),
+}
+
+impl Transaction<'_> {
+    /// Also cancels this home's other requests for the same key and work, which are the same job.
+    /// Returns the one whose answer counts: a twin, if this one was turned away.
+    pub fn cancel(&mut self, job: JobId) -> Result<JobId> {
+        self.cancel_alone(Target::Job(job))
+    }
+
+    /// `spent_by` is the user's job that the worker has just named for the key.
+    pub fn cancel_key(
+        &mut self,
+        worker: Address,
+        key: String,
+        spent_by: Option<JobId>,
+    ) -> Result<JobId> {
+        self.cancel_alone(Target::Key(worker, key, spent_by))
+    }
+
+    /// Returns the job that answers for each target.
+    pub fn cancel_set(&mut self, targets: Vec<Target>, reach: Reach) -> Result<Vec<JobId>> {
+        let (mut members, mut answers, mut drafts) = (Vec::new(), Vec::new(), Vec::new());
+        for target in targets {
+            let (jobs, answer) = self.open_jobs_of(target)?;
+            members.extend(jobs);
+            match answer {
+                Answer::Job(job) => answers.push(Some(job)),
+                Answer::New(draft) => {
+                    answers.push(None);
+                    drafts.push(*draft);
+                }
+            }
+        }
+        let plan = self.plan(drafts).map_err(Error::without_index)?;
+        let cancel = |job| Record::Job(job, Fact::CancelInSet(reach));
+        let mut records = Vec::new();
+        for record in plan.records {
+            if let Record::Job(job, Fact::Request { .. }) = record {
+                records.extend([record, cancel(job)]);
+            }
+        }
+        // If a power cut keeps only the first records, those are of the back of the queue.
+        records.extend(members.iter().rev().copied().map(cancel));
+        self.commit(records)?;
+        self.send_cancels(members.into_iter().chain(plan.jobs.iter().copied()));
+        let mut new = plan.jobs.into_iter();
+        Ok(answers.into_iter().filter_map(|job| job.or_else(|| new.next())).collect())
+    }
+
+    /// What the home knows of a target, and whether the worker should be asked which job has its key.
+    pub fn narrow(&mut self, target: Target) -> Result<(Target, bool)> {
+        let (worker, key) = match &target {
+            Target::Key(worker, key, _) => (*worker, key.clone()),
+            Target::Row(draft) if let Some(key) = &draft.key => {
+                match self.conflict_of(draft, key)? {
+                    // A mistyped key must not stop the job that it has met.
+                    Some(job) => return Ok((Target::Job(job), false)),
+                    None => (draft.worker, key.clone()),
+                }
+            }
+            _ => return Ok((target, false)),
+        };
+        self.recall_key(worker, &key)?;
+        let state = self.state();
+        let jobs = state.core.key_jobs(worker, &key);
+        let is_in_doubt = jobs.was_spent() && jobs.to_cancel(&key, None).1.is_none();
+        Ok((Target::Key(worker, key, None), is_in_doubt))
+    }
+
+    /// This home's request for the draft's work, if its key turned out to be another job's.
+    fn conflict_of(&mut self, draft: &Draft, key: &str) -> Result<Option<JobId>> {
+        self.recall_key(draft.worker, key)?;
+        let is_same = |(_, entry): &(JobId, &Entry)| {
+            let request = entry.request.as_ref().filter(|_| entry.made_ms.is_some());
+            request.is_some_and(|(it, _)| it.action == draft.action && it.params == draft.params)
+        };
+        let state = self.state();
+        let same = state.core.book().keyed(draft.worker, key).filter(is_same);
+        let newest = same.max_by_key(|(_, entry)| (!entry.is_turned_away(), entry.made_ms));
+        Ok(newest.filter(|it| matches!(it.1.verdict(), Some(Verdict::Conflict(..)))).map(|it| it.0))
+    }
+
+    fn cancel_alone(&mut self, target: Target) -> Result<JobId> {
+        let (jobs, answer) = self.open_jobs_of(target)?;
+        self.commit(jobs.iter().map(|&job| Record::Job(job, Fact::Cancel)).collect())?;
+        self.send_cancels(jobs);
+        match answer {
+            Answer::Job(job) => Ok(job),
+            Answer::New(draft) => {
+                self.save(vec![*draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
+            }
+        }
+    }
+
+    fn send_cancels(&mut self, jobs: impl IntoIterator<Item = JobId>) {
+        let mut state = self.state();
+        for job in jobs {
+            state.core.note_repeat(job);
+            state.core.track(job);
+        }
+        state.wake();
+    }
+
+    fn open_jobs_of(&mut self, target: Target) -> Result<(Vec<JobId>, Answer)> {
+        // A new request must outlast any that was left before it.
+        let new = |draft| Answer::New(Draft { lifetime_ms: Some(MAX_LIFETIME_MS), ..draft }.into());
+        let (mut jobs, answer) = match target {
+            Target::Job(job) => {
+                self.recall(job)?;
+                let keyed = |it: &Entry| Some((it.worker, it.key.clone()?));
+                let keyed = self.state().core.book().job(job).and_then(keyed);
+                keyed.into_iter().try_for_each(|(worker, key)| self.recall_key(worker, &key))?;
+                let jobs = self.state().core.book().with_twins(job);
+                let answering = jobs.last().copied().unwrap_or(job);
+                (jobs, Answer::Job(answering))
+            }
+            Target::Key(worker, key, spent_by) => {
+                self.recall_key(worker, &key)?;
+                spent_by.into_iter().try_for_each(|job| self.recall(job))?;
+                let (known, holder) =
+                    self.state().core.key_jobs(worker, &key).to_cancel(&key, spent_by);
+                // A pending request from here may yet lose the key to another, so name the key itself.
+                // An earlier cancel that is over says nothing of a key that may have been freed since.
+                let draft =
+                    Draft { key: Some(key), again: true, ..Draft::new(worker, Action::CancelKey) };
+                (known, holder.map_or_else(|| new(draft), Answer::Job))
+            }
+            Target::Row(draft) => {
+                draft.tags().try_for_each(|tag| self.recall_tagged(tag))?;
+                let state = self.state();
+                let tagged = draft.tags().flat_map(|tag| state.core.book().tagged(tag));
+                let jobs =
+                    Vec::from_iter(tagged.filter(|it| !it.1.is_turned_away()).map(|it| it.0));
+                let answer = jobs.first().copied().map_or_else(|| new(*draft), Answer::Job);
+                (jobs, answer)
+            }
+        };
+        jobs.retain(|job| self.state().core.book().is_open(*job));
+        Ok((jobs, answer))
+    }
+}

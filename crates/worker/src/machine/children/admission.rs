@@ -1,0 +1,153 @@
+//! Decides a child, once. As for any request, one that may have run is never called refused.
+
+use super::{HANDED_BACK, not_in_pools};
+use crate::{
+    machine::{Mode, Result, Worker, commits::draft, sessions::Caller},
+    state::{
+        Phase,
+        record::{Accepted, Grant, Head, Record},
+    },
+};
+use sealrun_protocol::{
+    Address, GrantId, Hash, JobId,
+    fleet::{Kind, Roster},
+    job::{Reason, Request, Statement, Verdict},
+    pool::{Child, Work},
+    signed::{Signed, Verifier},
+};
+use sealrun_storage::Disk;
+
+type Refusal = (Reason, String);
+
+impl<D: Disk> Worker<D> {
+    /// Without `work`, a new child is refused. Silence has the pool ask again.
+    pub(super) fn admit_child(
+        &mut self,
+        caller: Caller,
+        child: Child,
+        work: Option<Work>,
+    ) -> Result {
+        let (id, session) = (child.id(), caller.session);
+        if child.parent.pool != caller.user || child.member != self.identity.address() {
+            return Ok(());
+        } else if self.state.jobs.contains_key(&id) {
+            self.watch(session, id, true);
+            return Ok(());
+        } else if let Some(why) = self.cannot_tell(id, &child)? {
+            self.declare(session, id, Verdict::Unknown(why.into()));
+            return Ok(());
+        }
+        let version = self.roster().map_or(0, Roster::version);
+        let work = work.filter(|_| self.mode == Mode::Open);
+        if work.as_ref().is_some_and(|it| it.roster > version) {
+            self.read_roster_soon();
+        }
+        if !self.can_record() {
+            return Ok(());
+        }
+        let mut head = Head { job: id, grant: GrantId::default(), deadline_ms: child.deadline_ms };
+        let is_behind = work.as_ref().is_some_and(|it| it.roster > version);
+        let later = || (Reason::Expired, HANDED_BACK.into());
+        let checked = work.ok_or_else(later).and_then(|work| self.check_child(&child, work));
+        self.sessions.watch(session, id);
+        let (signed, request, task) = match checked {
+            Ok(checked) if self.journal.has_recovery() => checked,
+            refused => {
+                // The next roster may allow it.
+                let (reason, why) = refused.err().filter(|_| !is_behind).unwrap_or_else(later);
+                let statement = self.draft(id, Verdict::Refused(reason, why));
+                return self.record(Record::Settled(head, statement));
+            }
+        };
+        head.grant = request.grant;
+        let (time_ms, bytes) = (self.state.clock.time_ms(), signed.body.len());
+        self.record(Record::Accepted(Accepted {
+            head,
+            request: signed,
+            receipt: draft(&Statement { job: id, time_ms, verdict: Verdict::Accepted }),
+            task,
+            // Its key is the pool's.
+            key: None,
+            scope: None,
+            readers: self.readers_for(&request),
+            first_in: None,
+            replaced: None,
+            signer: None,
+            child: Some(child.into()),
+        }))?;
+        self.enqueue(id, request, task, bytes);
+        Ok(())
+    }
+
+    /// Why this worker cannot say that the child's job has never started here.
+    fn cannot_tell(&mut self, id: JobId, child: &Child) -> Result<Option<&'static str>> {
+        if child.epoch != self.journal.epoch() {
+            return Ok(Some("it has lost the journal that the job was sent to"));
+        } else if self.may_have_dropped(id, child.deadline_ms) {
+            return Ok(Some("the job is older than its records"));
+        }
+        let family = self.state.jobs.range(Child::family(id)).map(|(id, known)| (*id, *known));
+        for (sibling, known) in Vec::from_iter(family) {
+            let is_void = known.phase == Phase::Settled
+                || known.phase == Phase::Ended
+                    && self.outcome(sibling, known)?.started == Some(false);
+            if !is_void {
+                return Ok(Some("it was sent the job before, and may have started it"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the user's request, the same as this worker's own, and the digest of its task.
+    fn check_child(
+        &mut self,
+        child: &Child,
+        work: Work,
+    ) -> std::result::Result<(Signed, Request, Hash), Refusal> {
+        let denied = |why: &str| (Reason::NotAllowed, why.to_owned());
+        if !self.parents.all[&child.parent.pool].is_member {
+            return Err((Reason::Expired, "it is no member of that pool".into()));
+        }
+        // One signature covers many requests, and is checked once.
+        self.parents.signer.take_if(|it| *it.key() != work.user);
+        let signer = self.parents.signer.get_or_insert_with(|| Verifier::new(work.user));
+        let verified = Request::verify(&work.request, signer, child.parent.pool);
+        let verified = verified.map_err(|error| denied(&error.to_string()))?;
+        let task = verified.task().filter(|_| verified.job() == child.job);
+        let task = task.ok_or_else(|| denied("its request is another job's"))?;
+        if !verified.is_understood() {
+            return Err((Reason::Unsupported, "the request needs a newer sealrun".into()));
+        } else if self.requires_key(task) {
+            return Err(denied(&not_in_pools(task)));
+        }
+        let heir = work.released_by.filter(|&it| self.is_one_person(verified.user, it));
+        let grant = self.grant_in_fleet(heir.unwrap_or(verified.user));
+        let grant =
+            grant.ok_or_else(|| denied("the identity that signed it has no grant there"))?;
+        let (signed, request) = verified.into_parts();
+        let request = child.as_own(request, grant.id);
+        // The pool has judged these three.
+        let mut own = request.clone();
+        own.spell_out();
+        let own = Request { key: None, inputs: None, sources: None, ..own };
+        let task = self.check(&own, grant, false)?;
+        Ok((signed, request, task))
+    }
+
+    fn is_one_person(&self, old: Address, new: Address) -> bool {
+        let first_entries = |address| {
+            let people = self.roster().into_iter().flat_map(|it| it.parties(Kind::Person));
+            let own = people.filter(move |(_, it)| it.addresses().contains(&address));
+            own.map(|(id, it)| it.replaces.unwrap_or(id))
+        };
+        first_entries(old).any(|first| first_entries(new).any(|it| it == first))
+    }
+
+    /// The user may have changed keys while the job was in the pool's queue.
+    fn grant_in_fleet(&self, user: Address) -> Option<&Grant> {
+        self.state.grant_of(user).or_else(|| {
+            let mut people = self.roster()?.present(Kind::Person);
+            self.state.grant_of(people.find(|(it, _)| it.addresses().contains(&user))?.1)
+        })
+    }
+}

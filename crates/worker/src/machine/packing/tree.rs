@@ -1,0 +1,114 @@
+//! A result that is a tree. The job's [`Outflow`] stores it, and this follows that in the journal.
+
+use super::Packing;
+use crate::{
+    blobs::{LARGE_BYTES, Survey},
+    machine::{Result, Worker, space::sealed},
+    outflow::Outflow,
+};
+use sealrun_protocol::{
+    JobId,
+    job::{Outcome, Payload, State},
+    limits::MAX_BLOB_BYTES,
+    tree::Tree,
+};
+use sealrun_storage::Disk;
+use std::io;
+
+impl<D: Disk> Worker<D> {
+    /// A large result is a tree, unless its disk is tight. One blob can be sealed in place, which
+    /// needs no mirror to answer. But that is not worth sending again what has left early.
+    /// Beside one holder no copy can make way, so all of them must fit in the room for copies.
+    pub(super) fn wants_tree(&mut self, job: JobId, len: u64) -> bool {
+        if len <= LARGE_BYTES || len > MAX_BLOB_BYTES {
+            return len > LARGE_BYTES;
+        }
+        let facts = self.facts_for(job);
+        let early = self.outflows.get(job).filter(|it| it.blobs().next().is_some());
+        match facts.has_two_holders {
+            true => early.is_some() || sealed(len) <= facts.spare_disk / 2,
+            false => sealed(len) <= facts.room_for_copies(early.map_or(0, Outflow::local_bytes)),
+        }
+    }
+
+    pub(super) fn has_tree(&self, job: JobId) -> bool {
+        matches!(self.outcome_so_far(job).output, Some(Payload::Tree(_)))
+    }
+
+    /// The outcome of a tree that is recorded already has what its own survey found.
+    pub(super) fn begin_tree(&mut self, job: JobId, survey: Survey) {
+        self.outflow(job).handle_surveyed(survey.len);
+        self.packer(job).state = Packing::Flowing(Some(survey).filter(|_| !self.has_tree(job)));
+        self.space.set_promise(job, self.promise(job, self.scheduler[&job].stage()));
+    }
+
+    pub(in crate::machine) fn tree_planned(&mut self, job: JobId, tree: Box<Tree>) -> Result {
+        let Some(Packing::Flowing(survey)) = self.packers.get_mut(&job).map(|it| &mut it.state)
+        else {
+            return Ok(());
+        };
+        match (survey.take(), Payload::Tree(tree)) {
+            (Some(survey), payload) => self.record_payload(job, survey, payload),
+            (None, payload) => self.record_output(
+                job,
+                Outcome { output: Some(payload), ..self.outcome_so_far(job).clone() },
+            ),
+        }
+    }
+
+    pub(in crate::machine) fn tree_stored(&mut self, job: JobId) -> Result {
+        if !self.is_flowing(job) {
+            return Ok(());
+        }
+        let outcome = self.outcome_so_far(job).clone();
+        let may_have_more = self.packer(job).inherited && outcome.state == State::Interrupted;
+        if outcome.kept.is_none() && !may_have_more {
+            self.finish(job, outcome)
+        } else if self.has_two_holders() || self.outflow(job).is_all_here() {
+            self.prune(job)
+        } else {
+            self.set_aside(job);
+            Ok(())
+        }
+    }
+
+    pub(in crate::machine) fn tree_changed(&mut self, job: JobId) -> Result {
+        if !self.is_flowing(job) {
+        } else if self.has_tree(job) && !self.outflow(job).is_verified() {
+            // The segments that an earlier process sealed may yet be whole.
+            self.mirror(job);
+        } else {
+            self.restored(job, true)?;
+        }
+        Ok(())
+    }
+
+    pub(in crate::machine) fn tree_faulted(
+        &mut self,
+        job: JobId,
+        error: Option<io::Error>,
+    ) -> Result {
+        match error {
+            _ if !self.is_flowing(job) => {}
+            Some(error) => self.handle_fault(job, &error)?,
+            None => self.scheduler.job_mut(job).waiting = None,
+        }
+        Ok(())
+    }
+
+    /// Only the folder is then kept. If that may lack what the segments have, full mirrors are no
+    /// reason to give them up.
+    pub(super) fn give_up_tree(&mut self, job: JobId) -> Result {
+        if self.outflows.get(job).is_some_and(Outflow::is_verified)
+            || self.scheduler[&job].waiting.is_some()
+        {
+            self.packer(job).given_up = true;
+            self.restored(job, true)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_flowing(&self, job: JobId) -> bool {
+        self.packers.get(&job).is_some_and(|it| matches!(it.state, Packing::Flowing(_)))
+    }
+}

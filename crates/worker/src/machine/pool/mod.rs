@@ -1,0 +1,304 @@
+//! A pool is a worker whose [`Dispatcher`] stands in for the runner. This joins the two.
+
+mod passes;
+mod results;
+
+use super::{
+    Error, Result, StartPermit, Unspent, Worker,
+    admission::clip,
+    children::CANCELLED,
+    commits::Step,
+    ending::unstarted,
+    gate::Obstacle,
+    scheduler::{Active, Stage},
+    sources::BLAMES_A_SOURCE,
+};
+use crate::{
+    pool::{Dispatcher, Event, Job},
+    state::record::Record,
+};
+use lru::LruCache;
+use sealrun_protocol::{
+    Address, Hash, JobId, SessionId,
+    fleet::{Access, Kind, Membership, Roster},
+    job::{Outcome, Reason, State, Verdict},
+    message::{Stream, WorkerMessage},
+    pool::{Child, Work},
+    source,
+};
+use sealrun_runner::Tasks;
+use sealrun_storage::Disk;
+use std::{collections::VecDeque, num::NonZero};
+
+/// Clients repeat their questions, so the oldest can be forgotten.
+const MAX_LOG_READS: usize = 1024;
+const MAX_PASSES: NonZero<usize> = NonZero::new(1024).unwrap();
+const MAY_HAVE_MOVED: &str =
+    "the pool's journal has a gap, so it cannot tell whether another member ran the job";
+const MEMBER_REVOKED: &str = "it was sent to a member that the fleet has since revoked";
+
+pub struct Pool {
+    pub dispatcher: Dispatcher,
+    /// Who waits for which part of a log.
+    log_reads: VecDeque<(SessionId, (JobId, Stream, u64))>,
+    /// By child and user.
+    passes: LruCache<(JobId, Address), source::Access>,
+    /// The workers that the fleet has revoked, until none of them has a job.
+    revoked: Vec<Address>,
+}
+
+impl Pool {
+    pub fn new(dispatcher: Dispatcher) -> Self {
+        let (log_reads, revoked) = Default::default();
+        Self { dispatcher, log_reads, passes: LruCache::new(MAX_PASSES), revoked }
+    }
+
+    pub fn read_log(&mut self, session: SessionId, at: (JobId, Stream, u64)) {
+        if !self.log_reads.contains(&(session, at)) {
+            self.log_reads.truncate(MAX_LOG_READS);
+            self.log_reads.push_front((session, at));
+        }
+        self.dispatcher.read_log(at);
+    }
+}
+
+pub fn to_place(id: JobId, active: &Active) -> Job<'_> {
+    Job { id, user: active.user(), task: active.task() }
+}
+
+fn may_have_run(note: &str) -> Outcome {
+    Outcome { note: note.into(), ..Outcome::new(State::Interrupted, None) }
+}
+
+impl<D: Disk> Worker<D> {
+    pub(super) fn dispatcher(&self) -> Option<&Dispatcher> {
+        Some(&self.pool.as_ref()?.dispatcher)
+    }
+
+    pub(super) fn dispatcher_mut(&mut self) -> Option<&mut Dispatcher> {
+        Some(&mut self.pool.as_mut()?.dispatcher)
+    }
+
+    /// A new pool has yet to hear which tasks it has.
+    pub(super) fn awaits_members(&self) -> bool {
+        self.dispatcher().is_some_and(|it| !it.knows_its_tasks(self.now.tick))
+    }
+
+    /// `roster` lacks the grants that have expired.
+    pub(super) fn follow_members(&mut self, own: &Membership, roster: &Roster) {
+        let Some(Pool { dispatcher, revoked, .. }) = self.pool.as_deref_mut() else { return };
+        let is_out = |at: &Address| roster.present(Kind::Worker).all(|(_, it)| it != *at);
+        let ended = roster.parties(Kind::Worker).filter(|(_, it)| !it.is_live());
+        *revoked = ended.filter_map(|(_, it)| it.address()).filter(is_out).collect();
+        let pool = roster.pools().find(|(entry, pool)| pool.party == own.party && entry.is_live());
+        let names = pool.map_or(&[][..], |(_, pool)| &pool.members);
+        let mut listed = Vec::new();
+        for (_, worker) in roster.parties(Kind::Worker) {
+            match worker.address() {
+                Some(address) if worker.is_live() && names.contains(&worker.name) => {
+                    listed.push((address, &*worker.name))
+                }
+                Some(address) if self.state.pools.tasks.contains_key(&address) => {
+                    dispatcher.add_former(address, &worker.name)
+                }
+                _ => {}
+            }
+        }
+        let access = Access::of(roster);
+        let people = roster.parties(Kind::Person).filter(|(_, person)| person.is_live());
+        let grants = people.filter_map(|(id, person)| {
+            let name = self.state.fleet.account(own.fleet, id)?.name.clone();
+            Some((name, access.held_by(&person.name).cloned().collect()))
+        });
+        dispatcher.set_roster(listed, grants.collect());
+        self.use_members_tasks();
+    }
+
+    pub(super) fn use_members_tasks(&mut self) {
+        if let Some(Pool { dispatcher, .. }) = self.pool.as_deref_mut() {
+            dispatcher.set_tasks(&self.state.pools.tasks);
+            self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
+        }
+    }
+
+    /// Takes in what the members have said.
+    pub(super) fn advance_pool(&mut self) -> Result {
+        let (epoch, tick) = (self.journal.epoch(), self.now.tick);
+        let Some(dispatcher) = self.dispatcher_mut() else { return Ok(()) };
+        let lookups = dispatcher.handle_timeout(epoch, tick);
+        self.commands.extend(lookups);
+        self.give_up_on_revoked_members()?;
+        while let Some(event) = self.dispatcher_mut().and_then(Dispatcher::poll_event) {
+            self.handle_pool_event(event)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn dispatch(&mut self, permit: StartPermit) -> Result {
+        let (work, tick) = (self.work_of(permit.job())?, self.now.tick);
+        self.dispatcher_mut().expect("this is a pool").launch(permit, work, tick);
+        Ok(())
+    }
+
+    /// An earlier process has committed this child, and may have sent it.
+    pub(super) fn resume_child(&mut self, child: Child) {
+        let job = to_place(child.job, &self.scheduler[&child.job]);
+        self.pool.iter_mut().for_each(|it| it.dispatcher.resume(job, child, self.now.tick));
+        self.set_stage(child.job, Stage::Launched);
+    }
+
+    /// A pause, a set of cancels or the end of a grant also stops the jobs that wait on a member.
+    pub(super) fn recall_children(&mut self) {
+        let gate = self.gate();
+        let must_wait = |(job, active): &(JobId, &Active)| {
+            let obstacle = gate.of_instrument(active.task()).or_else(|| gate.of_grant(*job));
+            let obstacle = obstacle.or_else(|| gate.of_cancel_set(*job));
+            obstacle.is_some() || self.state.pauses.of_worker().is_some()
+        };
+        let all = self.scheduler.launched_jobs().take_while(|_| self.pool.is_some());
+        let jobs = Vec::from_iter(all.filter(must_wait).map(|(job, _)| job));
+        self.pool.iter_mut().for_each(|it| it.dispatcher.recall(jobs.iter().copied()));
+    }
+
+    /// Such a machine is gone for good, or in a thief's hands. Its jobs may have run.
+    fn give_up_on_revoked_members(&mut self) -> Result {
+        let Pool { dispatcher, revoked, .. } = self.pool.as_deref_mut().expect("this is a pool");
+        let is_lost = |job| dispatcher.child_of(job).is_some_and(|it| revoked.contains(&it.member));
+        let jobs = self.scheduler.jobs().take_while(|_| !revoked.is_empty());
+        let jobs = Vec::from_iter(jobs.map(|(job, _)| job));
+        let mut lost = Vec::from_iter(jobs.iter().filter(|&job| is_lost(job)));
+        if lost.is_empty() {
+            revoked.clear();
+        }
+        lost.retain(|job| self.scheduler[job].is_launched());
+        lost.into_iter().try_for_each(|&job| self.end(job, may_have_run(MEMBER_REVOKED)))
+    }
+
+    fn handle_pool_event(&mut self, event: Event) -> Result {
+        match event {
+            Event::Unanswered(job) => {
+                let work = self.work_of(job)?;
+                self.dispatcher_mut().expect("this is a pool").send(job, work);
+            }
+            Event::Running(job) => {
+                self.scheduler.get_mut(&job).into_iter().for_each(|it| it.waiting = None);
+                self.handle_running(job, None);
+            }
+            Event::Waiting(job, why) => {
+                let member = self.dispatcher().and_then(|it| it.member_of(&job, self.now.tick));
+                let obstacle = member.map(|(name, _)| Obstacle::OnMember(name.into(), clip(why)));
+                if let Some(active) = self.scheduler.get_mut(&job) {
+                    active.waiting = obstacle;
+                }
+            }
+            Event::Log(at, bytes) => {
+                let reads = &mut self.pool.as_mut().expect("this is a pool").log_reads;
+                for (session, _) in reads.iter().filter(|it| it.1 == at) {
+                    self.sessions
+                        .send(*session, WorkerMessage::Log(at.0, at.1, at.2, bytes.clone()));
+                }
+                reads.retain(|it| it.1 != at);
+            }
+            Event::Ended(job, verdict, digest) => self.end_child(job, *verdict, digest)?,
+            Event::Tasks(member, tasks) => {
+                if self.state.pools.tasks.get(&member) != Some(&tasks) && self.can_record() {
+                    self.record(Record::MemberTasks(member, tasks))?;
+                    self.use_members_tasks();
+                }
+            }
+            Event::Lent(child, access) => {
+                self.pool
+                    .as_mut()
+                    .expect("this is a pool")
+                    .passes
+                    .put((child, access.user), *access);
+            }
+            // A copy that has been replaced must not say that it waits for no child.
+            Event::Stopping(member) => {
+                self.reserve(0)?;
+                self.after_commit(Step::Heard(member));
+            }
+            Event::Keeping(member, children) => self.review_results(member, children)?,
+        }
+        Ok(())
+    }
+
+    fn end_child(&mut self, job: JobId, verdict: Verdict, digest: Hash) -> Result {
+        let mut ran_on = self.dispatcher().expect("this is a pool").ran_on(&job, digest);
+        let name = ran_on.name.clone();
+        if let Some(start) = Unspent::given_back(job, &verdict) {
+            return self.take_back(start, &name, verdict);
+        }
+        let lost = |started, why: &str| Outcome {
+            note: clip(format!("{name}: {why}")),
+            ..Outcome::new(State::Interrupted, started)
+        };
+        let outcome = match verdict {
+            Verdict::Ended(outcome) => match &self.scheduler[&job].cancelled {
+                Some(why) => Outcome { note: outcome.note.replacen(CANCELLED, why, 1), ..outcome },
+                None => outcome,
+            },
+            Verdict::Expired(summary) => lost(summary.started, "its result was lost or deleted"),
+            Verdict::Unknown(why) => lost(None, &why),
+            _ => lost(None, "it took the job for another"),
+        };
+        let release = results::is_whole(&outcome).then(|| results::release(&ran_on));
+        if release.is_none() {
+            let Some(access) = self.sealed_access(job, &ran_on)? else { return Ok(()) };
+            ran_on.access = Some(access);
+        }
+        let member = ran_on.member;
+        self.dispatcher_mut().expect("this is a pool").note_recorded(member);
+        self.end(job, Outcome { ran_on: Some(ran_on.into()), ..outcome })?;
+        self.after_commit(Step::Heard(member));
+        release.into_iter().for_each(|step| self.after_commit(step));
+        Ok(())
+    }
+
+    /// The member has signed that it never starts the child.
+    fn take_back(&mut self, start: Unspent, member: &str, verdict: Verdict) -> Result {
+        let (job, tick) = (start.job(), self.now.tick);
+        let dispatcher = &mut self.pool.as_mut().expect("this is a pool").dispatcher;
+        if dispatcher.child_of(&job).is_none_or(|it| it.parent.epoch != self.journal.epoch()) {
+            return self.end(job, may_have_run(MAY_HAVE_MOVED));
+        }
+        let refusal = match verdict {
+            Verdict::Refused(Reason::Expired, _) => None,
+            Verdict::Refused(_, why) => Some(why),
+            // No other member would fare better.
+            Verdict::Ended(Outcome { note, .. }) if note.starts_with(BLAMES_A_SOURCE) => {
+                return self.end(job, unstarted(State::Failed, &note));
+            }
+            Verdict::Ended(Outcome { state: State::Failed, note, .. }) => Some(note),
+            _ => None,
+        };
+        let active = self.scheduler.job_mut(job);
+        (active.waiting, active.has_begun) = (None, false);
+        match refusal {
+            Some(why) if !dispatcher.note_refusal(to_place(job, active)) => {
+                return self.end(job, unstarted(State::Failed, &format!("{member}: {why}")));
+            }
+            Some(_) => {}
+            None => dispatcher.note_hand_back(job, tick),
+        }
+        // The member's questions have taken the answers that the queue would wait for.
+        self.reset_sources(job);
+        self.requeue(start)
+    }
+
+    fn work_of(&mut self, job: JobId) -> Result<Work> {
+        let known = self.state.jobs[&job];
+        let accepted = self.accepted(job, known)?;
+        let user = *accepted.signer.ok_or(Error::MissingRecord(known.first_seq))?;
+        Ok(Work {
+            request: accepted.request,
+            user,
+            roster: self.roster().map_or(0, Roster::version),
+            released_by: self
+                .state
+                .voucher(&job)
+                .filter(|it| it.id != known.grant)
+                .map(|it| it.address),
+        })
+    }
+}

@@ -1,0 +1,36 @@
+//! Once the outcome is committed, the folder turns into the copies that this disk lacks.
+//!
+//! That only spares the line. Whatever it leaves, by a fault or a crash, the mirrors repair.
+
+use super::{Facts, Local, Outflow, Stage};
+use crate::blobs::SegmentOp;
+use sealrun_protocol::BlobId;
+use std::collections::BTreeSet;
+
+impl Outflow {
+    /// The committed outcome names these blobs. `may_release` says that no later start will take the
+    /// folder for output.
+    pub fn handle_committed(&mut self, blobs: &[BlobId], may_release: bool) {
+        let named = BTreeSet::from_iter(blobs);
+        for part in &mut self.parts {
+            (part.is_named, part.is_spent) = (named.contains(&part.id), !named.contains(&part.id));
+        }
+        self.stage = Stage::Closing { may_release };
+    }
+
+    pub(super) fn refill(&mut self, may_release: bool, facts: Facts) {
+        let next =
+            self.parts.iter().position(|it| it.is_named && it.is_away() && it.table.is_some());
+        let Some(next) = next.filter(|_| self.is_verified && !self.is_working()) else { return };
+        let sealed = self
+            .parts
+            .iter_mut()
+            .filter(|it| may_release && it.is_named && it.local == Local::Sealed && it.is_here);
+        let sealed = Vec::from_iter(sealed.filter_map(|part| part.table.take()));
+        if !sealed.is_empty() {
+            self.begin(SegmentOp::Release(sealed));
+        } else if may_release || self.parts[next].room() <= facts.spare_disk {
+            self.flows.push(self.parts[next].refill());
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Which member gets a job.
+
+use super::{
+    Dispatcher,
+    member::{Member, Recall},
+};
+use crate::resources::Host;
+use sealrun_protocol::{Address, Amount, JobId, backoff, fleet::Grant};
+use std::{collections::BTreeMap, time::Duration};
+
+const MEMBERS_NAMED: usize = 4;
+const FIRST_SHUN: Duration = Duration::from_millis(250);
+const LONGEST_SHUN: Duration = Duration::from_secs(600);
+
+/// A job that is to be placed.
+#[derive(Clone, Copy)]
+pub struct Job<'a> {
+    pub id: JobId,
+    pub user: &'a str,
+    pub task: &'a str,
+}
+
+/// Why a job stays in the pool's queue. Its text completes "waiting for …".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unplaced {
+    #[error("a member of the pool that has this task, and lets its user run it")]
+    NoMember,
+    #[error("a member of the pool that can run it: all are off, paused or short of room")]
+    AllAway,
+    #[error("a free slot on a member of the pool")]
+    AllBusy,
+}
+
+/// The members that a job should go to, and those that it should not.
+#[derive(Default)]
+pub struct Leanings {
+    /// It has the job's largest source.
+    preferred: Option<Address>,
+    pub refusers: Vec<Address>,
+    hand_backs: u32,
+    /// Each is passed over until then, so that no job goes to and fro.
+    shunned: BTreeMap<Address, Duration>,
+}
+
+/// One member, as a place for one job.
+struct Choice<'a> {
+    job: Job<'a>,
+    leanings: Option<&'a Leanings>,
+    address: Address,
+    member: &'a Member,
+    tick: Duration,
+}
+
+impl Choice<'_> {
+    fn is_open(&self) -> bool {
+        let shunned_until = self.leanings.and_then(|it| it.shunned.get(&self.address));
+        self.member.has_room(self.job.task, self.tick) && shunned_until <= Some(&self.tick)
+    }
+
+    fn load(&self) -> f64 {
+        let Self { job, leanings, address, member, tick } = *self;
+        let is_preferred = leanings.is_some_and(|it| it.preferred == Some(address));
+        match is_preferred && member.free_slots(job.task, tick) > 0 {
+            true => 0.0,
+            false => (member.held().len() as f64 + 0.5) / member.slots(tick) as f64,
+        }
+    }
+}
+
+impl Dispatcher {
+    /// The least busy of the members that have room.
+    pub fn choose(&self, job: Job, tick: Duration) -> Result<Address, Unplaced> {
+        let leanings = self.leanings.get(&job.id);
+        let (mut why, mut best) = (Unplaced::NoMember, None::<(f64, Address)>);
+        for (address, member) in self.candidates(job) {
+            if member.slots_for(job.task, tick) > 0 {
+                why = Unplaced::AllBusy;
+            } else if why == Unplaced::NoMember {
+                why = Unplaced::AllAway;
+            }
+            let option = Choice { job, leanings, address, member, tick };
+            let load = option.load();
+            if best.is_none_or(|(least, _)| load < least) && option.is_open() {
+                best = Some((load, address));
+            }
+        }
+        best.map(|it| it.1).ok_or(why)
+    }
+
+    /// For a job that has needs. One that would wait there for the member's other work goes last, but
+    /// is not left out: only in its queue does the job get a turn among that work.
+    pub fn hosts(&self, job: Job, tick: Duration) -> Vec<Host<'_>> {
+        let leanings = self.leanings.get(&job.id);
+        let open = self.candidates(job).filter_map(|(address, member)| {
+            let option = Choice { job, leanings, address, member, tick };
+            let load = if member.fitting(job.task) > 0 { option.load() } else { f64::MAX };
+            let (ledger, needs) = (&member.ledger, member.needs_of(job.task));
+            option.is_open().then_some(Host { address, ledger, needs, load })
+        });
+        open.collect()
+    }
+
+    pub fn resources(&self) -> Amount {
+        self.members.values().filter(|it| it.is_listed).map(|it| it.ledger.total).sum()
+    }
+
+    /// Completes "it needs …", if every member that has the task is too small for it.
+    pub fn excess_of(&self, task: &str) -> Option<String> {
+        let too_small = self.catalogue.too_small.get(task)?;
+        self.catalogue.members_with(task).next().is_none().then(|| {
+            let named = too_small.iter().take(MEMBERS_NAMED);
+            let each =
+                named.flat_map(|(at, needs, all)| needs.excess(&self.members[at].name, *all));
+            format!("more than any member of the pool has: {}", Vec::from_iter(each).join("; "))
+        })
+    }
+
+    pub fn prefer(&mut self, job: JobId, member: Option<Address>) {
+        self.leanings.entry(job).or_default().preferred = member;
+    }
+
+    /// Asked once for all the jobs of a task.
+    pub fn has_room_for(&self, task: &str, tick: Duration) -> bool {
+        self.catalogue.members_with(task).any(|it| self.members[it].has_room(task, tick))
+    }
+
+    /// The job's member will never run it. Returns whether another may.
+    pub fn note_refusal(&mut self, job: Job) -> bool {
+        self.leanings.entry(job.id).or_default().refusers.push(self.placed[&job.id].0);
+        self.candidates(job).next().is_some()
+    }
+
+    pub fn note_hand_back(&mut self, job: JobId, tick: Duration) {
+        let leanings = self.leanings.entry(job).or_default();
+        let until = tick + backoff(FIRST_SHUN, leanings.hand_backs, LONGEST_SHUN);
+        leanings.shunned.insert(self.placed[&job].0, until);
+        leanings.hand_backs += 1;
+    }
+
+    /// Asks for the children back that wait on one member while another could run them.
+    pub(super) fn rebalance(&mut self, from: Address, tick: Duration) {
+        let (member, mut recalled) = (&self.members[&from], Vec::new());
+        for (id, held) in member.stuck(tick) {
+            let job = Job { id: held.child.job, user: &held.user, task: &held.task };
+            let is_closed = member.slots_for(job.task, tick) == 0;
+            let slots = if is_closed { Member::slots_for } else { Member::free_slots };
+            let others = self.candidates(job).map(|(_, it)| slots(it, job.task, tick));
+            if others.sum::<usize>() <= recalled.len() {
+                continue;
+            }
+            recalled.push(*id);
+        }
+        let member = self.members.get_mut(&from).expect("it was just read");
+        recalled.iter().for_each(|id| member.recall(id, Recall::HandBack));
+    }
+
+    /// Whether they are on or not. Each judges the user's grant again.
+    fn candidates(&self, job: Job) -> impl Iterator<Item = (Address, &Member)> {
+        let refusers = self.leanings.get(&job.id).map_or(&[][..], |it| &it.refusers);
+        let grants = self.grants.get(job.user);
+        let all = self.catalogue.members_with(job.task).filter(|it| !refusers.contains(it));
+        all.map(|address| (*address, &self.members[address])).filter(move |(_, member)| {
+            let allows = |grant: &Grant| {
+                grant.worker.as_ref().is_none_or(|it| *it == member.name)
+                    && (grant.tasks.is_empty() || grant.tasks.iter().any(|it| it == job.task))
+            };
+            grants.is_none_or(|all| all.iter().any(allows))
+        })
+    }
+}

@@ -1,0 +1,36 @@
+//! What a journal holds about pools: a member's children, and a pool's word of its members.
+
+use super::record::{Accepted, Record};
+use sealrun_protocol::{
+    Address, JobId,
+    pool::{Definition, Parent},
+};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Saved {
+    /// The accepted jobs that came from a pool.
+    pub children: BTreeMap<JobId, Parent>,
+    /// Each member's tasks, so that a pool accepts jobs while its members are off.
+    pub tasks: BTreeMap<Address, Vec<Definition>>,
+}
+
+impl Saved {
+    pub fn apply(&mut self, record: &Record) {
+        match record {
+            Record::Accepted(Accepted { head, child: Some(child), .. }) => {
+                self.children.insert(head.job, child.parent);
+            }
+            Record::MemberTasks(member, tasks) => _ = self.tasks.insert(*member, tasks.clone()),
+            _ => {}
+        }
+    }
+
+    pub fn is_child(&self, job: &JobId) -> bool {
+        self.children.contains_key(job)
+    }
+
+    pub fn is_child_of(&self, pool: Address, job: &JobId) -> bool {
+        self.children.get(job).is_some_and(|it| it.pool == pool)
+    }
+}

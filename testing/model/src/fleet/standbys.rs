@@ -1,0 +1,338 @@
+//! Three machines each keep a mirror of the coordinator's journal, and any copy may take over at any time.
+//!
+//! The other models take a commit as given. This one asks whether it still holds when a second copy is
+//! no fault, and the mirrors are workstations that reboot. An election is one step, and so is bringing
+//! a mirror level, since the journal's model has their messages. A disk that is lost is a mirror that
+//! takes no more steps.
+
+use super::{STARTS_ONCE, only_if};
+use arrayvec::ArrayVec;
+use stateright::{Model, Property};
+
+const SEATS: usize = 3;
+/// A second machine that answers for the first seat.
+const CLONE: usize = SEATS;
+const COPIES: usize = 2;
+
+/// It is new after each reboot, whether or not that hid a restore.
+type Boot = u8;
+/// The boot in which each seat counts.
+type Pins = [Option<Boot>; SEATS];
+type Log = ArrayVec<Entry, 8>;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scenario {
+    pub takeovers: u8,
+    pub reboots: u8,
+    /// How long a log may grow.
+    pub entries: usize,
+    /// Whether the journal begins on the relay's mirrors, which confirm whatever they are asked.
+    pub leaves_a_lying_relay: bool,
+    pub harm: Option<Harm>,
+    pub flaw: Option<Flaw>,
+}
+
+/// What is done with a snapshot of the first machine's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Restore,
+    Clone,
+}
+
+/// A simpler rule, which the model must show to be wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// Any two mirrors are a quorum, whether or not one has rebooted.
+    RebootsAreIgnored,
+    /// A mirror that has rebooted counts again once a leader has heard the other two, as for a worker.
+    HearsAllOnce,
+    /// One entry replaces a seat's boot by the next.
+    PinsInOneStep,
+    /// A seat is pinned again before the entry that unpinned it is committed.
+    PinsBeforeTheCommit,
+    VotesIgnorePins,
+    CommitsIgnorePins,
+    /// A standby leads whatever log it is shown.
+    NoFloor,
+    /// A standby gets the key as soon as the move is in the log.
+    KeyBeforeTheCommit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Move,
+    /// The first copy loses power before it has synced the move.
+    Tear,
+    GiveKey,
+    /// A copy takes a mirror's log, if that is better.
+    Follow {
+        copy: usize,
+        mirror: usize,
+    },
+    /// The voters are one bit for each mirror.
+    Elect {
+        copy: usize,
+        voters: u8,
+    },
+    Send {
+        copy: usize,
+        mirror: usize,
+    },
+    Repin(usize),
+    Spend(usize),
+    /// It answers the worker, which starts the job.
+    Grant(usize),
+    Reboot(usize),
+    Snapshot,
+    UseSnapshot,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct World {
+    mirrors: ArrayVec<Mirror, { SEATS + 1 }>,
+    copies: [Copy; COPIES],
+    /// The standby has the key, and leads no log that is behind this.
+    floor: Option<(u8, usize)>,
+    snapshot: Option<Mirror>,
+    is_harmed: bool,
+    terms: u8,
+    boots: u8,
+    starts: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Entry {
+    term: u8,
+    /// `None` while the relay's mirrors are the members.
+    pins: Option<Pins>,
+    /// The key has been spent by this entry, or by an earlier one.
+    is_spent: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Mirror {
+    term: u8,
+    log: Log,
+    boot: Boot,
+    /// Only [`Flaw::HearsAllOnce`] looks at it.
+    doubts: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Copy {
+    log: Log,
+    lead: Option<Lead>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Lead {
+    /// Each seat's last reply: its boot, and how much of this log it holds.
+    replies: [Option<(Boot, u8)>; SEATS],
+    /// How long the log was with its own spend, until it has answered.
+    owes: Option<u8>,
+    /// For [`Flaw::HearsAllOnce`]: the seats that have not replied since another's new doubt.
+    unheard: u8,
+}
+
+impl Scenario {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn has_pins(&self) -> bool {
+        !self.has(Flaw::RebootsAreIgnored) && !self.has(Flaw::HearsAllOnce)
+    }
+
+    /// Two seats in the boots that are pinned, or all three in any.
+    fn is_quorum(&self, pins: Pins, boots: Pins, unless: Flaw) -> bool {
+        let is_lax = !self.has_pins() || self.has(unless);
+        let counts = |&at: &usize| boots[at].is_some() && (is_lax || boots[at] == pins[at]);
+        (0..SEATS).filter(counts).count() >= 2 || boots.iter().all(Option::is_some)
+    }
+}
+
+fn end(log: &Log) -> (u8, usize) {
+    (log.last().map_or(0, |it| it.term), log.len())
+}
+
+impl Copy {
+    fn has_committed(&self, length: u8, rules: &Scenario) -> Option<()> {
+        let holders = self.lead?.replies.map(|it| Some(it.filter(|it| it.1 >= length)?.0));
+        let pins = self.log.last()?.pins;
+        only_if(pins.is_none_or(|pins| rules.is_quorum(pins, holders, Flaw::CommitsIgnorePins)))
+    }
+
+    fn append(&mut self, rules: &Scenario, change: impl FnOnce(&mut Entry)) -> Option<()> {
+        let mut next = *self.log.last()?;
+        change(&mut next);
+        only_if(self.lead.is_some() && self.log.len() < rules.entries)?;
+        only_if(Some(&next) != self.log.last()).map(|()| self.log.push(next))
+    }
+
+    fn repin(&mut self, rules: &Scenario) -> Option<()> {
+        let (mut pins, length) = (self.log.last()?.pins?, self.log.len() as u8);
+        let may_pin =
+            self.has_committed(length, rules).is_some() || rules.has(Flaw::PinsBeforeTheCommit);
+        for (pin, reply) in pins.iter_mut().zip(self.lead?.replies) {
+            *pin = match (*pin, reply) {
+                (_, Some((boot, _))) if may_pin && rules.has(Flaw::PinsInOneStep) => Some(boot),
+                (Some(pinned), Some((boot, _))) if pinned != boot => None,
+                (None, Some((boot, held))) if may_pin && held == length => Some(boot),
+                (pin, _) => pin,
+            };
+        }
+        only_if(rules.has_pins()).and_then(|()| self.append(rules, |it| it.pins = Some(pins)))
+    }
+}
+
+impl World {
+    fn take(&mut self, step: Step, rules: &Scenario) -> Option<()> {
+        match step {
+            Step::Move => {
+                only_if(self.copies[0].log.last()?.pins.is_none())?;
+                self.copies[0].append(rules, |it| it.pins = Some(Pins::default()))?;
+            }
+            Step::Tear => {
+                let first = &mut self.copies[0];
+                let length = first.log.len() as u8;
+                only_if(first.lead.is_some() && first.has_committed(length, rules).is_none())?;
+                only_if(first.log.pop()?.pins.is_some() && first.log.last()?.pins.is_none())?;
+                first.lead = None;
+            }
+            Step::GiveKey => {
+                let first = &self.copies[0];
+                only_if(self.floor.is_none() && first.log.last()?.pins.is_some())?;
+                if !rules.has(Flaw::KeyBeforeTheCommit) {
+                    first.has_committed(first.log.len() as u8, rules)?;
+                }
+                self.floor = Some(if rules.has(Flaw::NoFloor) { (0, 0) } else { end(&first.log) });
+            }
+            Step::Follow { copy, mirror } => {
+                let log = self.mirrors[mirror].log.clone();
+                only_if(end(&log) > end(&self.copies[copy].log))?;
+                only_if(copy == 0 || self.floor.is_some())?;
+                self.copies[copy] = Copy { log, lead: None };
+            }
+            Step::Elect { copy, voters } => self.elect(copy, voters, rules)?,
+            Step::Send { copy, mirror } => {
+                let (seat, mirror) = (mirror % SEATS, &mut self.mirrors[mirror]);
+                let Copy { log, lead: Some(lead) } = &mut self.copies[copy] else { return None };
+                only_if(mirror.term <= end(log).0)?;
+                if mirror.doubts && lead.replies[seat].is_none_or(|it| it.0 != mirror.boot) {
+                    lead.unheard = 0b111;
+                }
+                lead.unheard &= !(1 << seat);
+                mirror.doubts &= lead.unheard != 0;
+                (mirror.term, mirror.log) = (end(log).0, log.clone());
+                lead.replies[seat] = Some((mirror.boot, log.len() as u8));
+            }
+            Step::Repin(copy) => self.copies[copy].repin(rules)?,
+            Step::Spend(copy) => {
+                let copy = &mut self.copies[copy];
+                copy.append(rules, |it| it.is_spent = true)?;
+                copy.lead.as_mut()?.owes = Some(copy.log.len() as u8);
+            }
+            Step::Grant(copy) => {
+                let copy = &mut self.copies[copy];
+                let length = copy.lead.as_mut().filter(|it| it.unheard == 0)?.owes.take()?;
+                copy.has_committed(length, rules)?;
+                self.starts += 1;
+            }
+            Step::Reboot(at) => {
+                only_if(self.boots - u8::from(self.is_harmed) < rules.reboots)?;
+                self.boot(at, rules);
+            }
+            Step::Snapshot => {
+                only_if(rules.harm.is_some() && !self.is_harmed && self.snapshot.is_none())?;
+                self.snapshot = Some(self.mirrors[0].clone());
+            }
+            Step::UseSnapshot => {
+                self.mirrors.push(self.snapshot.take()?);
+                if rules.harm == Some(Harm::Restore) {
+                    self.mirrors.swap_remove(0);
+                }
+                self.is_harmed = true;
+                self.boot(if rules.harm == Some(Harm::Clone) { CLONE } else { 0 }, rules);
+            }
+        }
+        Some(())
+    }
+
+    fn boot(&mut self, at: usize, rules: &Scenario) {
+        self.boots += 1;
+        self.mirrors[at].boot = self.boots;
+        self.mirrors[at].doubts = rules.has(Flaw::HearsAllOnce);
+    }
+
+    fn elect(&mut self, at: usize, voters: u8, rules: &Scenario) -> Option<()> {
+        let copy = &mut self.copies[at];
+        only_if(self.terms < rules.takeovers && (at == 0 || self.floor? <= end(&copy.log)))?;
+        self.terms += 1;
+        let mut boots = Pins::default();
+        for (at, mirror) in self.mirrors.iter_mut().enumerate().filter(|it| voters & 1 << it.0 != 0)
+        {
+            only_if(end(&mirror.log) <= end(&copy.log))?;
+            only_if(!mirror.doubts || voters.count_ones() == 3)?;
+            only_if(boots[at % SEATS].replace(mirror.boot).is_none())?;
+            mirror.term = self.terms;
+        }
+        let is_quorum = |pins| rules.is_quorum(pins, boots, Flaw::VotesIgnorePins);
+        only_if(copy.log.last()?.pins.map_or(voters == 0, is_quorum))?;
+        copy.lead = Some(Lead::default());
+        copy.append(rules, |it| it.term = self.terms)
+    }
+}
+
+impl Model for Scenario {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let pins = (!self.leaves_a_lying_relay).then_some([Some(0); SEATS]);
+        let log = Log::from_iter([Entry { term: 0, pins, is_spent: false }]);
+        let mirror = Mirror { log: log.clone(), ..Mirror::default() };
+        vec![World {
+            mirrors: std::iter::repeat_n(mirror, SEATS).collect(),
+            copies: [Some(Lead::default()), None].map(|lead| Copy { log: log.clone(), lead }),
+            floor: pins.map(|_| end(&log)),
+            ..World::default()
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        use Step::*;
+        let mirrors = 0..world.mirrors.len();
+        steps.extend([Move, Tear, GiveKey, Snapshot, UseSnapshot]);
+        steps.extend(mirrors.clone().map(Reboot));
+        for copy in 0..COPIES {
+            steps.extend([Repin(copy), Spend(copy), Grant(copy)]);
+            steps.extend((0..1 << mirrors.end).map(|voters| Elect { copy, voters }));
+            for mirror in mirrors.clone() {
+                steps.extend([Follow { copy, mirror }, Send { copy, mirror }]);
+            }
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        next.take(step, self)?;
+        (next != *world).then_some(next)
+    }
+
+    /// The promise, and then what a search must have met for its pass to count.
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(STARTS_ONCE, |_, world: &World| world.starts <= 1),
+            Property::sometimes(
+                "the standby commits a spend without one machine, and with one that has rebooted",
+                |rules: &Self, world: &World| {
+                    let standby = &world.copies[1];
+                    let Lead { replies, owes, .. } = standby.lead.unwrap_or_default();
+                    owes.and_then(|it| standby.has_committed(it, rules)).is_some()
+                        && replies.contains(&None)
+                        && replies.iter().flatten().any(|it| it.0 > 0)
+                },
+            ),
+        ]
+    }
+}

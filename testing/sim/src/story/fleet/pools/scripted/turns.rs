@@ -1,0 +1,52 @@
+//! Which of a pool's jobs goes next.
+
+use super::{PoolStory, Told};
+use crate::{dice::Dice, story::grants::GUEST};
+use sealrun_client::{Priority, core::Draft};
+
+#[test]
+fn a_pools_large_job_does_not_starve() -> Told {
+    let mut pool = PoolStory::begin_with(Dice::new(0), &[8], |world| world.has_needs = true)?;
+    pool.admit_the_guest()?;
+    let large = pool.story().draft("large");
+    let passed = pool.story().count_overtakers(&[(0, "small", 150)], GUEST, vec![large])?;
+    assert!(passed < 40, "{passed}");
+    Ok(())
+}
+
+#[test]
+fn a_sweep_that_members_hold_ahead_shuts_out_no_longer_job() -> Told {
+    let mut pool = PoolStory::begin_with(Dice::new(0), &[2], |world| world.times_runs = true)?;
+    pool.admit_the_guest()?;
+    pool.world().weather.latency = std::time::Duration::from_millis(10);
+    let slow = pool.story().draft("slow");
+    let passed = pool.story().count_overtakers(&[(0, "quick", 3000)], GUEST, vec![slow])?;
+    assert!(passed < 300, "{passed}");
+    Ok(())
+}
+
+#[test]
+fn urgent_jobs_pass_other_peoples_only_with_the_right() -> Told {
+    for (task, has_right) in ["slow", "fold"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut pool = PoolStory::begin_with(Dice::new(0), &[2], |world| world.has_needs = true)?;
+        pool.admit_the_guest()?;
+        pool.allow_urgent(if has_right { "guest" } else { "ada" })?;
+        let story = pool.story();
+        let urgent = (0..30).map(|_| Draft { priority: Priority::Urgent, ..story.draft(task) });
+        let urgent = urgent.collect();
+        let passed = story.count_overtakers(&[(0, task, 100)], GUEST, urgent)?;
+        assert!(
+            if has_right { 0..3 } else { 15..45 }.contains(&passed),
+            "{task}, {has_right}: {passed}"
+        );
+    }
+    Ok(())
+}
+
+impl PoolStory {
+    fn admit_the_guest(&mut self) -> Told {
+        self.allow_the_guest(true);
+        self.calm()?;
+        self.story().guests_card().map(|card| assert!(card.grant.is_some()))
+    }
+}

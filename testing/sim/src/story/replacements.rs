@@ -1,0 +1,232 @@
+//! Users who ask for any ended job's key, whether or not they may have it.
+
+use super::Story;
+use crate::{Promise, Violation, world::CLIENTS};
+use sealrun_client::core::Draft;
+use sealrun_protocol::{
+    JobId,
+    job::{Action, Replaces},
+};
+use std::time::Duration;
+
+impl Story {
+    pub(super) fn replace_any(&mut self, client: usize) -> Option<JobId> {
+        let other = self.world.dice.below(CLIENTS);
+        let book = self.world.clients[self.world.dice.pick(&[client, client, other])].book()?;
+        let ended = book.jobs().into_iter().rev().filter(|(job, entry)| {
+            entry.key.is_some() && self.world.checker.outcome(*job).is_some()
+        });
+        let (old, _) = self.world.dice.any(ended.take(5))?;
+        let task = self.world.dice.pick(&[None, None, Some("reagent"), Some("slow")]);
+        let draft = self.replacement(old, task);
+        self.world.submit(client, vec![draft]).pop()
+    }
+
+    /// Keys go from job to job among faults, from two machines at once, and over weeks.
+    pub(super) fn replace_in_a_storm(&mut self) -> Result<(), Violation> {
+        use super::faults::Fault::*;
+        self.world.weather = self.choose_weather();
+        for _ in 0..40 {
+            let client = self.world.dice.below(CLIENTS);
+            let job = match self.world.dice.below(8) {
+                0 => {
+                    let fault = self.world.dice.pick(&[StopWorker, Trap, StopAny, Replay]);
+                    self.cause(fault);
+                    None
+                }
+                1 | 2 => {
+                    let task = self.world.dice.pick(&["reagent", "slow"]);
+                    let draft =
+                        Draft { key: Some(format!("R{}X", self.drafts)), ..self.draft(task) };
+                    self.world.submit(client, vec![draft]).pop()
+                }
+                _ => self.replace_any(client),
+            };
+            let longest_ms = self.world.dice.pick(&[2, 50, 800]);
+            let gap = self.world.dice.millis(1, longest_ms) - Duration::from_millis(1);
+            self.world.run_for(gap)?;
+            if let Some(job) = job.filter(|_| self.world.dice.percent(60)) {
+                self.world.cancel(client, job);
+            }
+        }
+        self.calm()
+    }
+
+    /// A reagent that never started must then run, once however often that is asked.
+    pub(super) fn correct(&mut self, old: JobId) -> Result<JobId, Violation> {
+        let draft = self.replacement(old, None);
+        let jobs = [0, 0].map(|client| self.world.submit(client, vec![draft.clone()]));
+        self.calm()?;
+        match (&jobs[0][..], self.world.submit(0, vec![draft])) {
+            (&[job], again)
+                if jobs[1] == [job] && again == [job] && self.world.checker.has_run(job) =>
+            {
+                self.world.report.count("job: a cancelled one was replaced");
+                Ok(job)
+            }
+            _ => {
+                let what = format!("job {old:?} never started, and {jobs:?} did not replace it");
+                Err(Violation { promise: Promise::Truth, what })
+            }
+        }
+    }
+
+    /// With the same work, or with other values or this task.
+    fn replacement(&mut self, old: JobId, task: Option<&str>) -> Draft {
+        let first = self.world.checker.request(old).expect("a client made it").clone();
+        let digest = self.world.checker.outcome_digest(old).expect("it has ended");
+        let mut draft = self.draft(task.or(first.task()).unwrap_or("reagent"));
+        let dice = &mut self.world.dice;
+        if dice.percent(50) && first.action != Action::CancelKey {
+            draft.params = first.params;
+        }
+        let replaces = dice.pick(&[Replaces::First(old, digest), Replaces::Any(old, digest)]);
+        Draft { key: first.key, replaces: Some(replaces), ..draft }
+    }
+}
+
+#[cfg(test)]
+mod scripted {
+    use super::*;
+    use crate::{
+        dice::Dice,
+        story::{DAY, HOUR, sets::begin},
+    };
+    use sealrun_client::core::Handed;
+    use sealrun_protocol::{
+        Hash,
+        job::{State, Verdict},
+        key_move::Question,
+        limits::MAX_LIFETIME_MS,
+        message::ClientMessage,
+    };
+    use sealrun_worker::Command;
+
+    type Told<T = ()> = Result<T, Violation>;
+
+    const WHILE: Duration = Duration::from_secs(5);
+
+    impl Story {
+        fn cancel_in_queue(&mut self, draft: Draft) -> Told<JobId> {
+            self.world.command(0, Command::Pause { task: None });
+            let job = self.world.submit(0, vec![draft])[0];
+            self.world.run_for(WHILE)?;
+            self.world.cancel(0, job);
+            self.world.run_for(WHILE)?;
+            self.calm().map(|()| job)
+        }
+
+        fn cancel_in_its_run(&mut self, draft: Draft) -> Told<JobId> {
+            let job = self.world.submit(0, vec![draft])[0];
+            while !self.world.checker.has_run(job) {
+                self.world.run_for(Duration::from_millis(1))?;
+            }
+            self.world.cancel(0, job);
+            self.calm()?;
+            assert_eq!(self.world.checker.outcome(job).map(|it| it.state), Some(State::Cancelled));
+            Ok(job)
+        }
+
+        fn keyed(&mut self, task: &str) -> Draft {
+            Draft { key: Some("FC1".into()), ..self.draft(task) }
+        }
+
+        fn answer_to(&mut self, draft: Draft) -> Told<Option<Verdict>> {
+            let job = self.world.submit(0, vec![draft])[0];
+            self.world.run_for(WHILE)?;
+            Ok(self.world.clients[0].book().and_then(|it| it.job(job)?.verdict().cloned()))
+        }
+
+        fn let_expire(&mut self, jobs: &[JobId]) -> Told {
+            jobs.iter().for_each(|&job| self.world.collect(0, job, Handed::Saved));
+            for time in [Duration::ZERO, 2 * HOUR, 9 * DAY, 2 * HOUR, 9 * DAY] {
+                self.world.leap(time);
+                self.world.run_for(WHILE)?;
+            }
+            self.calm()
+        }
+    }
+
+    #[test]
+    fn a_reagents_key_stays_one_through_an_analysis_that_replaces_it() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("reagent");
+        let first = story.cancel_in_queue(draft)?;
+        let draft = story.replacement(first, Some("marathon"));
+        let second = story.cancel_in_its_run(draft)?;
+        let draft = story.replacement(second, Some("quick"));
+        let (_, digest) = draft.replaces.and_then(Replaces::outcome).expect("it names one");
+        let draft = Draft { replaces: Some(Replaces::Any(second, digest)), ..draft };
+        assert!(
+            matches!(story.answer_to(draft)?, Some(Verdict::Conflict(job, _)) if job == second)
+        );
+        Ok(())
+    }
+
+    #[test]
+    fn a_dropped_replacement_is_replaced_only_by_name_and_answers_for_no_earlier_job() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("marathon");
+        let first = story.cancel_in_its_run(draft.clone())?;
+        let asking = |replaces| Draft { replaces: Some(replaces), ..draft.clone() };
+        let digest =
+            |story: &Story, job| story.world.checker.outcome_digest(job).expect("it has ended");
+        let second =
+            story.cancel_in_its_run(asking(Replaces::First(first, digest(&story, first))))?;
+        story.let_expire(&[first, second])?;
+        story.audit()?;
+        let digest = digest(&story, second);
+        assert_eq!(
+            story.answer_to(asking(Replaces::First(second, digest)))?,
+            Some(Verdict::Alias(second))
+        );
+        let answer = story.answer_to(asking(Replaces::Any(second, Hash::default())))?;
+        assert!(matches!(answer, Some(Verdict::Conflict(..))));
+        story.cancel_in_its_run(asking(Replaces::Any(second, digest))).map(drop)
+    }
+
+    #[test]
+    fn a_key_that_has_left_takes_only_a_replacement_that_knows_of_every_move() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("marathon");
+        let first = story.cancel_in_queue(draft.clone())?;
+        let digest = story.world.checker.outcome_digest(first).expect("it has ended");
+        let asking = |replaces| Draft { replaces: Some(replaces), ..draft.clone() };
+        let leave = |story: &mut Story, number| {
+            let question = Question { number, key: "FC1".into(), is_leaving: true };
+            story.world.query(0, ClientMessage::Move(question));
+            story.world.run_for(WHILE)
+        };
+        let is_refused = |story: &mut Story, replaces| {
+            Ok(matches!(story.answer_to(asking(replaces))?, Some(Verdict::Conflict(..))))
+        };
+        leave(&mut story, 1)?;
+        assert!(is_refused(&mut story, Replaces::First(first, digest))?);
+        story.let_expire(&[first])?;
+        assert!(is_refused(&mut story, Replaces::Any(first, digest))?);
+        leave(&mut story, 2)?;
+        assert!(is_refused(&mut story, Replaces::Back(first, digest, 1))?);
+        story.cancel_in_its_run(asking(Replaces::Back(first, digest, 2))).map(drop)
+    }
+
+    #[test]
+    fn a_cancel_that_the_relay_kept_back_does_not_stop_the_replacement() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("marathon");
+        let lifetime_ms = Some(MAX_LIFETIME_MS);
+        let cancel = Draft { action: Action::CancelKey, lifetime_ms, ..draft.clone() };
+        let plan = story.world.transact(0, |it| it.plan(vec![cancel])).expect("it has a card");
+        let cancel = plan.records[0].signed().expect("it is the request").clone();
+        story.world.checker.note_request(&cancel, None, story.world.now);
+        let first = story.cancel_in_queue(draft)?;
+        let draft = story.replacement(first, None);
+        assert_eq!(story.answer_to(draft.clone())?, None);
+        story.world.query(0, ClientMessage::Cancel(cancel));
+        assert_eq!(story.answer_to(draft.clone())?, None);
+        story.world.query(1, ClientMessage::Tasks);
+        story.world.run_for(WHILE)?;
+        story.world.transact(1, |it| it.cancel_key(draft.worker, "FC1".into(), None));
+        assert!(matches!(story.answer_to(draft)?, Some(Verdict::Ended(_))));
+        Ok(())
+    }
+}

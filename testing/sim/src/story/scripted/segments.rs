@@ -1,0 +1,284 @@
+//! Stories of output that leaves while its task runs, and of trees on tight disks.
+
+use super::{TASKS, WORKER, witnesses::SECOND};
+use crate::{
+    Violation,
+    dice::Dice,
+    story::Story,
+    world::{PIECE_SENT, Sizes, Stop, Who, World},
+};
+use sealrun_protocol::{JobId, job::State, message::ClientMessage};
+use sealrun_storage::fake::FakeDisk;
+use sealrun_transfer::{piece_file::SLOT_BYTES, stored::list_in};
+
+const CHUNK: u64 = 32;
+/// The last piece is written at the exit.
+const PIECES: u64 = 20 * CHUNK + 1;
+const RUN_SECONDS: u32 = 30;
+const PLANNED: &str = "segments: a tree planned";
+
+type Told = Result<(), Violation>;
+
+/// Only what is lost or under way may cross the line again.
+#[test]
+fn a_run_has_left_by_its_exit_whatever_stops_meanwhile() -> Told {
+    let mishaps: [fn(&mut World); 4] = [
+        |_| {},
+        |world| world.stop(WORKER, Stop::Kill),
+        |world| world.hang_up(WORKER),
+        |world| {
+            let fullest = (0..3).max_by_key(|&node| world.nodes[node].usage()[1]).expect("three");
+            world[Who::Node(fullest)].paused_until = world.now + 60 * SECOND;
+            world.hang_up(Who::Node(fullest));
+        },
+    ];
+    for (seed, mishap) in (0..).zip(mishaps.repeat(2)) {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.step_until_all_has_left()?;
+        mishap(&mut story.world);
+        story.step_until_it_ends(job)?;
+        let sent = story.count(PIECE_SENT);
+        assert!(sent <= PIECES + CHUNK, "{sent} pieces went up for {PIECES}, in story {seed}");
+        story.calm()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn segments_that_the_outcome_does_not_name_are_freed() -> Told {
+    let mut dropped = 0;
+    for seed in 0..6 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.world.are_instruments_restless = true;
+        story.step_until_it_ends(job)?;
+        story.world.run_for(20 * SECOND)?;
+        let mut named = Vec::from_iter(
+            story.world.checker.owed_blobs(story.world.now).iter().map(|it| it.blob.id),
+        );
+        named.sort();
+        assert_eq!(story.local_blobs(), named);
+        let stored = story
+            .world
+            .checker
+            .outcome(job)
+            .and_then(|it| it.output.as_ref())
+            .map(|it| it.stored_bytes());
+        let most = stored.expect("it has a result") / 16 * 17;
+        assert!(story.world.nodes.iter().all(|node| node.usage()[1] <= most));
+        assert_eq!(story.disk().folder("blobs").names().expect("no fault").len(), named.len());
+        dropped += story.count("segments: evicted");
+    }
+    assert!(dropped > 0);
+    Ok(())
+}
+
+/// Nothing tells the worker, and its reports of them are long out of date at the exit.
+#[test]
+fn early_segments_that_the_mirrors_have_lost_are_not_signed_for() -> Told {
+    for (seed, fault) in
+        (0..4).flat_map(|seed| [World::lose_blobs, World::damage_blobs].map(|it| (seed, it)))
+    {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.step_until_all_has_left()?;
+        if seed % 2 == 1 {
+            story.leave_room(100);
+        }
+        (0..3).for_each(|node| fault(&mut story.world, node));
+        story.step_until_it_ends(job)?;
+        let mirrors = story.mirrors(true);
+        for owed in story.world.checker.owed_blobs(story.world.now) {
+            assert!(story.copies_on_mirrors(&owed, &mirrors) >= 2);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tight_disk_gets_its_copies_back_from_the_folder() -> Told {
+    let mut refilled = 0;
+    for seed in 0..4 {
+        let (mut story, job) = Story::with_half_sent(seed, 3)?;
+        story.step_until_it_ends(job)?;
+        story.world.run_for(3 * SECOND)?;
+        refilled +=
+            story.count("segments: refilled").min(story.count("segments: blocks given back"));
+        story.calm()?;
+        story.wait_for(|story| {
+            let mut owed = story.world.checker.owed_blobs(story.world.now).into_iter();
+            owed.any(|it| story.copies(&it, &[]) == 0).then(|| "the worker lacks a segment".into())
+        })?;
+    }
+    assert!(refilled > 0);
+    Ok(())
+}
+
+/// With one mirror or three, at each moment from the tree's record to the last copy's return.
+#[test]
+fn a_tree_on_a_tight_disk_survives_a_stop_at_any_moment() -> Told {
+    for (step, nodes) in (0..40).flat_map(|step| [(step, 1), (step, 3)]) {
+        let (mut story, _) = Story::with_half_sent(u64::from(step), nodes)?;
+        story.step_until(|story| story.count(PLANNED) + story.count("output: released") > 0)?;
+        story.world.run_for(SECOND / 20 * step)?;
+        story.world.stop(WORKER, if step % 4 == 0 { Stop::Kill } else { Stop::PowerLoss });
+        story.calm()?;
+        story.world.run_for(10 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tree_with_one_mirror_is_whole_on_the_worker_too() -> Told {
+    for (seed, room) in (0..3).flat_map(|seed| [(seed, 40), (seed, 400)]) {
+        let (mut story, job) = Story::with_an_instrument(seed, 1)?;
+        story.step_until_all_has_left()?;
+        story.leave_room(room);
+        story.step_until(|story| {
+            story.count("output: released") > 0 || story.world.checker.outcome(job).is_some()
+        })?;
+        // Sealing in place frees the folder's blocks, which the fake disk does not count.
+        story.leave_room(400);
+        story.step_until_it_ends(job)?;
+        for owed in story.world.checker.owed_blobs(story.world.now) {
+            assert_eq!(story.copies(&owed, &[]), 1);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn bytes_that_no_file_has_come_back_from_the_only_mirror_before_the_outcome() -> Told {
+    for seed in 0..12 {
+        let (mut story, job) = Story::with_an_instrument(seed, 1)?;
+        story.world.are_instruments_restless = true;
+        story.step_until_it_ends(job)?;
+        for owed in story.world.checker.owed_blobs(story.world.now) {
+            assert_eq!(story.copies(&owed, &[]), 1);
+        }
+    }
+    Ok(())
+}
+
+/// The mirrors take nothing, so the rest can stay unsealed for days.
+#[test]
+fn output_that_must_wait_for_room_survives_a_power_cut() -> Told {
+    for seed in 0..8 {
+        let (mut story, job) = Story::with_half_sent(seed, 3)?;
+        story.step_until(|story| story.count(PLANNED) > 0)?;
+        (0..3).for_each(|node| story.world.refuse_blobs(node, true));
+        story.world.run_for(10 * SECOND)?;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        (0..3).for_each(|node| story.world.refuse_blobs(node, false));
+        story.step_until_it_ends(job)?;
+    }
+    Ok(())
+}
+
+/// Its segments are all that is left of a folder that was never synced.
+#[test]
+fn a_sealed_tree_outlasts_its_damaged_folder() -> Told {
+    for seed in 0..8 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.step_until_all_has_left()?;
+        (0..3).for_each(|node| story.world.refuse_blobs(node, true));
+        story.step_until(|story| story.count(PLANNED) > 0)?;
+        story.world.run_for(SECOND)?;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        (0..3).for_each(|node| story.world.refuse_blobs(node, false));
+        story.step_until_it_ends(job)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_trees_that_share_the_last_room_do_not_block_each_other() -> Told {
+    for seed in 0..6 {
+        let (mut story, first) = Story::with_an_instrument_and_quota(seed, 1, PIECES * 5 / 4)?;
+        let draft = story.draft("single");
+        let jobs = [first, story.world.submit(0, vec![draft])[0]];
+        let ended =
+            |story: &Story| jobs.into_iter().find(|&it| story.world.checker.outcome(it).is_some());
+        story.step_until(|story| ended(story).is_some())?;
+        let done = ended(&story).expect("one has ended");
+        story.world.checker.note_release(done, true);
+        story.world.query(0, ClientMessage::Delete(done));
+        jobs.into_iter().try_for_each(|job| story.step_until_it_ends(job))?;
+    }
+    Ok(())
+}
+
+impl Story {
+    fn with_an_instrument(seed: u64, nodes: usize) -> Result<(Self, JobId), Violation> {
+        Self::with_an_instrument_and_quota(seed, nodes, 100 * PIECES)
+    }
+
+    fn with_an_instrument_and_quota(
+        seed: u64,
+        nodes: usize,
+        pieces: u64,
+    ) -> Result<(Self, JobId), Violation> {
+        let mut world = World::new(Dice::new(seed), nodes, format!("slots = 2\n{TASKS}"));
+        (world.are_tasks_sure, world.supervisors_survive_percent) = (true, 100);
+        (world.tampering_percent, world.in_place_percent) = (0, 0);
+        (world.are_instruments_restless, world.instrument_time) = (false, RUN_SECONDS * SECOND);
+        world.blob_quota = pieces * SLOT_BYTES as u64;
+        world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        let mut story = Self::new(world, false);
+        story.calm()?;
+        story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![PIECES as u32] });
+        story.world.report.counts.clear();
+        let draft = story.draft("slow");
+        let job = story.world.submit(0, vec![draft])[0];
+        Ok((story, job))
+    }
+
+    /// The rest is written at the exit, and the disk is too tight for all its copies.
+    fn with_half_sent(seed: u64, nodes: usize) -> Result<(Self, JobId), Violation> {
+        let (mut story, job) = Self::with_an_instrument(seed, nodes)?;
+        story.step_until(|story| story.count("segments: cut early") > 0)?;
+        story.world.run_for(SECOND / 2)?;
+        story.world.are_instruments_stalled = true;
+        story.leave_room(40);
+        story.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        Ok((story, job))
+    }
+
+    fn step_until_all_has_left(&mut self) -> Told {
+        self.step_until(|story| story.count(PIECE_SENT) >= PIECES - 1)?;
+        assert_eq!(self.count(PLANNED), 0, "it has waited for the exit");
+        assert_eq!(self.local_blobs(), [], "these take room that the task may need");
+        self.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        self.world.run_for(SECOND)
+    }
+
+    /// With all that the task wrote, which the checker sees to unless it is interrupted.
+    fn step_until_it_ends(&mut self, job: JobId) -> Told {
+        self.step_until(|story| story.world.checker.outcome(job).is_some())?;
+        let outcome = self.world.checker.outcome(job).expect("it has ended");
+        assert!(
+            outcome.state != State::Interrupted && outcome.output.is_some(),
+            "{}",
+            outcome.note
+        );
+        Ok(())
+    }
+
+    fn leave_room(&mut self, mebibytes: u64) {
+        self.disk().set_capacity(Some(self.disk().used_bytes() + (mebibytes << 20)));
+    }
+
+    fn local_blobs(&self) -> Vec<sealrun_protocol::BlobId> {
+        list_in(&*self.disk().folder("blobs"))
+            .expect("no fault")
+            .into_iter()
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn disk(&self) -> &FakeDisk {
+        &self.world.copies[0].as_ref().expect("the only one").site.disk
+    }
+
+    fn count(&self, what: &str) -> u64 {
+        self.world.report.counts.get(what).copied().unwrap_or(0)
+    }
+}
