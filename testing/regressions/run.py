@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the regression scripts side by side, each in network, IPC, mount and PID namespaces of its own.
+"""Runs the regression scripts side by side, each with namespaces and a file system of its own.
 
 It needs root, and a release build or SEALRUN_BIN. A script fails while its bug is there. Those in
 expected-failures.txt are open bugs, which may fail, but only for the reason that is given there.
@@ -33,6 +33,8 @@ DETACHED = ["setpriv", "--pdeathsig", "KILL", "setsid"]
 # The shell stays as the namespace's first process, to reap orphans. Whatever a script leaves ends with it.
 ISOLATED = ["unshare", "--net", "--ipc", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
 ISOLATED += ["sh", "-c", 'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit', "sh"]
+# The limit ends only the script at first, so that its logs are still copied from its disk.
+LIMITED = [str(ROOT / "testing/own-disk"), "timeout", "--foreground", "--signal=KILL", str(LIMIT_S)]
 
 
 @dataclass(frozen=True)
@@ -40,20 +42,22 @@ class Result:
     name: str
     verdict: str
     cost: Cost
+    said: str
+    logs: str
 
 
 def execute(script: Script, env: dict[str, str], scratch: str) -> tuple[int, str, Cost]:
     began = time.monotonic()
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(
-            [*DETACHED, *ISOLATED, sys.executable, script.path],
+            [*DETACHED, *ISOLATED, *LIMITED, sys.executable, script.path],
             cwd=ROOT,
             env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
         )
-        limit = threading.Timer(LIMIT_S, process.kill)
+        limit = threading.Timer(LIMIT_S + 30, process.kill)
         limit.daemon = True
         limit.start()
         _, status, usage = os.wait4(process.pid, 0)
@@ -105,11 +109,10 @@ def judge(script: Script, env: dict[str, str], reason: str | None, evidence: Pat
         else:
             verdict = "xfailed" if reason and fails_for(reason, said) else "failed"
         detail = "" if verdict == "passed" else ": " + said.split("\n")[-1][-200:]
-        if verdict == "failed":
-            detail = "\n" + said[-3000:] + keep_evidence(script, Path(scratch), said, evidence)
+        logs = keep_evidence(script, Path(scratch), said, evidence) if verdict == "failed" else ""
     sys.stdout.write(f"{verdict} {script.name} ({cost.seconds:.0f} s){detail}\n")
     sys.stdout.flush()
-    return Result(script.name, verdict, cost)
+    return Result(script.name, verdict, cost, said, logs)
 
 
 def run_queue(
@@ -181,11 +184,15 @@ def main() -> int:
     )
     if args.record:
         index.save_costs({it.name: it.cost for it in results if it.verdict not in ("failed", "skipped")})
+    # What matters most comes last, as CI may keep only the end.
+    failures = [it for it in results if it.verdict == "failed"]
+    for result in failures:
+        print(f"\nThe logs of {result.name}:{result.logs}")
     for result in results:
-        if news := {"failed": "FAILED", "xpassed": "PASSED, although it is listed as open"}.get(
-            result.verdict
-        ):
-            print(f"{result.name} {news}")
+        if result.verdict == "xpassed":
+            print(f"{result.name} PASSED, although it is listed as open")
+    for result in failures:
+        print(f"\n{result.name} FAILED\n{result.said[-max(3000 // len(failures), 300) :]}")
     counts = Counter(it.verdict for it in results)
     print(f"open bugs: {counts['xfailed']} showed, {counts['xpassed']} did not")
     print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
