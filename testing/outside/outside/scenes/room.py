@@ -140,7 +140,10 @@ def full_mirrors(rig: Rig) -> None:
         gate.open()
         until("a task to finish", lambda: rig.has_written("running"))
         until("the worker to hear of it", lambda: bool(worker.status()["mirrors_full"]))
-        rig.must("resume")
+        # The mirrors take no entry, not even this one, once they have measured their disk again.
+        resumed = rig.admin("resume")
+        is_answered = not resumed["code"] or "waits for space on its mirrors" in str(resumed)
+        rig.expect(31, "a command is confirmed, or says that it waits for room", is_answered, resumed)
         new = user.run("new", "--wait=3s", task="needs-key")
         rig.expect(31, "with no room on the mirrors a new job waits", new["code"] == 14, new)
         job = user.call("status", "w0/running")
@@ -150,6 +153,8 @@ def full_mirrors(rig: Rig) -> None:
         worker.start()
     said, data = user.fetch("w0/running")
     rig.expect(31, "the result arrives once there is room", said["code"] == 0 and data, said)
+    if resumed["code"]:
+        rig.must("resume")
     for tag in ("queued", "new"):
         rig.expect_job(31, "the waiting jobs then run", user.wait(f"w0/{tag}"), state="succeeded")
     said, data = rig.person().fetch("w0/earlier")
