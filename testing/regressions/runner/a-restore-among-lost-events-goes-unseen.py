@@ -21,13 +21,14 @@ def case_the_restore_is_noticed():
         time.sleep(3)
         shutil.copy2(lines, rig.dir / "backup"), (rig.lab / "1").touch()
         until(lambda: rig.starts()["at-2"], "the second line")
+        rig.processes["w"].send_signal(signal.SIGSTOP)  # Or it would wake its shim.
         time.sleep(3)
         shim = int((rig.lab / "shim").read_text())
         os.kill(shim, signal.SIGSTOP)
         for number in range(10 if os.environ.get("CONTROL") else QUEUE + 100):
             lines.with_name(f"log{number % 2}").touch()
         shutil.copy2(rig.dir / "backup", lines)
-        os.kill(shim, signal.SIGCONT)
+        os.kill(shim, signal.SIGCONT), rig.processes["w"].send_signal(signal.SIGCONT)
         time.sleep(3)
         (rig.lab / "2").touch()
         ended = rig.job("wait", job, "--wait", "60s")

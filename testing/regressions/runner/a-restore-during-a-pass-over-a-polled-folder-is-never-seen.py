@@ -42,6 +42,7 @@ def case_a_shorter_file_is_noticed():
         time.sleep(3)
         shutil.copy2(first, rig.dir / "backup"), (rig.lab / "1").touch()
         until(lambda: rig.starts()["at-2"], "the second line")
+        rig.processes["w"].send_signal(signal.SIGSTOP)  # Or it would wake its shim.
         time.sleep(3)
         shim = int((rig.lab / "shim").read_text())
         places = middle_places(folder)
@@ -49,7 +50,7 @@ def case_a_shorter_file_is_noticed():
         shutil.copy2(rig.dir / "backup", first)
         time.sleep(0.02)
         CONTROL or last.write_text("as the task would")
-        os.kill(shim, signal.SIGCONT)
+        os.kill(shim, signal.SIGCONT), rig.processes["w"].send_signal(signal.SIGCONT)
         time.sleep(4)
         (rig.lab / "2").touch()
         ended = rig.job("wait", job, "--wait", "60s")
