@@ -110,7 +110,7 @@ struct Flight {
 
 pub enum Event {
     /// For this worker's own coordinator.
-    Call(Call),
+    Call(Box<Call>),
     /// The coordinator's claim to the key agrees with the ledger.
     Settled(Family),
     Hold(Family, Ruling),
@@ -317,7 +317,7 @@ impl Claimant {
         let call = Call { number, appointment, question: Question::Keys(flight.batch.clone()) };
         match &mut self.line {
             Some(line) => line.call(call),
-            None => self.events.push_back(Event::Call(call)),
+            None => self.events.push_back(Event::Call(call.into())),
         }
     }
 
