@@ -44,3 +44,27 @@ More lookups and claim names for each reagent's key: 24 with one whole number, 7
 is only a number, and 1,024 at most. A padded key's worker also looks up those of its form without zeros.
 A round of claims takes at most 64 keys, and fewer if their names would not fit. Tubes `1.1`
 and `1.10` need a letter in one key.
+
+## Guessing only where a twin may exist
+A key such as `2027-01-08-P5-37` has about 260 lookalikes, and its bare form has as many. A fleet's worker hashed them all when a request came, again
+when the coordinator had answered, and again when the job ended. Behind 3,000 such keys, perf put about 40% of the worker's time there, and 18% in the
+coordinator's guesses. A colleague's receipt waited for all of it.
+
+| Option | Outcome |
+|---|---|
+| Keep the guesses of a parked request | Not built. It saves one call of three, and holds 8 KB for each request. |
+| Index the ledger by the key without any zeros | Dropped on paper. Wells 1 and 10 would collide, and so would about half of a run of barcodes. |
+| Count the ledger's keys by their *root*, which lacks only the zeros that lead a number | Built. Most keys have no other entry under their root, and need no guess. |
+
+A root only says when to guess, so every answer is as before. A dropped job's record keeps it, in 8 bytes. A ledger that has a record from 0.5.0 or earlier
+without one still makes every guess, and so does a key with a fraction, grouped digits or letters outside ASCII. The coordinator has only hashes, so it guesses too.
+Each guess now allocates less, and that was not timed alone.
+
+These are the longest waits in `client/sheet-of-reagents-stalls-a-fleets-worker-for-others.py`, in turns on a machine that other builds kept busy:
+
+| Program | Three runs, in seconds |
+|---|---|
+| 0.5.0, as released | 1.7, 2.0, 2.2 |
+| Before, with the profile `ci` | 1.8, 2.8, 2.5 |
+| Before, with the profile `dev` | 2.2, 1.7, 2.2 |
+| After, with the profile `dev` | 0.9, 0.8, 1.2 |

@@ -322,6 +322,7 @@ impl<D: Disk> Worker<D> {
                 has_form,
                 accepted_ms,
                 unpadded: accepted.unpadded(),
+                root: accepted.root(),
                 replaces: self.replacement_mark(job, &work),
                 replaced: accepted.replaced,
                 moves: self.state.moves.get(&job).copied(),

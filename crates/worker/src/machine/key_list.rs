@@ -77,11 +77,10 @@ impl<D: Disk> Worker<D> {
         let undecided = BTreeSet::from_iter(undecided.filter(|_| sees_all));
         let mut taken = Vec::new();
         for (index, key) in (0..).zip(keys) {
-            let spellings = job_key::lookalikes(key).into_iter().chain([key.clone()]);
-            let mut families = spellings.map(|it| Family::of(&it));
+            let spellings = || job_key::lookalikes(key).into_iter().chain([key.clone()]);
             let is_undecided =
                 |it| undecided.contains(&it) && self.state.keys.of_family(it).is_empty();
-            if !undecided.is_empty() && families.any(is_undecided)
+            if !undecided.is_empty() && spellings().map(|it| Family::of(&it)).any(is_undecided)
                 || self.is_taken(key, (!sees_all).then_some(&grant.name))?
             {
                 taken.push(index);

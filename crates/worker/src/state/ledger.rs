@@ -5,7 +5,7 @@ use sealrun_protocol::{
     Hash, JobId,
     coordinator::Family,
     job::KeyScope,
-    job_key::{Case, digest, fold, form, numberings, spellings},
+    job_key::{Case, Root, digest, fold, form, numberings, spellings},
 };
 use std::{
     cmp::Ordering,
@@ -38,6 +38,10 @@ pub struct Ledger {
     padded: BTreeSet<(Family, KeyId)>,
     /// When each key was last forgotten. A restart learns only what the log still shows.
     forgotten_ms: BTreeMap<KeyId, u64>,
+    /// How many entries have been made with each root. Forgetting one leaves it counted.
+    roots: BTreeMap<Root, u32>,
+    /// Whether a release has left an entry that does not say its root.
+    lacks_roots: bool,
     has_older_keys: bool,
     /// Whether a release has left an entry that only a guess at its numbering finds.
     pub needs_guesses: bool,
@@ -71,6 +75,24 @@ impl Ledger {
     pub fn insert(&mut self, id: KeyId, home: KeyHome, scope: Option<KeyScope>) {
         self.has_older_keys |= scope.is_none();
         self.keys.insert(id, (home, scope));
+    }
+
+    /// Call it just before the entry is [inserted](Self::insert).
+    pub fn count(&mut self, id: KeyId, root: Option<Root>) {
+        match root {
+            Some(_) if self.keys.contains_key(&id) => {}
+            Some(root) => *self.roots.entry(root).or_default() += 1,
+            None => self.lacks_roots = true,
+        }
+    }
+
+    /// Whether an entry may differ from this key only in its zeros. It spares hundreds of guesses.
+    pub fn may_have_other_zeros(&self, key: &str) -> bool {
+        let is_counted = !(self.lacks_roots || self.needs_guesses || self.has_older_keys);
+        Root::shared(key).filter(|_| is_counted).is_none_or(|root| {
+            let own = || self.of_family(Family::of(key)).len();
+            self.roots.get(&root).is_some_and(|&all| all as usize > own())
+        })
     }
 
     /// Lets every spelling find an older entry.

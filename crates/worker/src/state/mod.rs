@@ -234,6 +234,7 @@ impl State {
                     self.sharing.insert(accepted.head.job, readers);
                 }
                 if let Some(key) = accepted.key {
+                    self.keys.count(key, accepted.root());
                     self.keys.insert(key, KeyHome::Job(accepted.head.job), accepted.scope);
                     self.keys.refold(key, accepted.refolded());
                     self.keys.file_under(key, accepted.unpadded());
@@ -268,6 +269,7 @@ impl State {
             Record::Claim(job, claim) => self.apply_claim(*job, *claim),
             Record::Row(row) => self.rows.apply(row, seq),
             Record::SpentKey(spent) => {
+                self.keys.count(spent.key, spent.root);
                 self.keys.insert(spent.key, KeyHome::Spent(seq), spent.scope);
                 self.keys.refold(spent.key, spent.refolded);
                 self.keys.file_under(spent.key, spent.unpadded);

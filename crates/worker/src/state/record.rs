@@ -428,6 +428,9 @@ pub struct SpentKey {
     pub moves: Option<u32>,
     #[n(13)]
     pub replaces: Option<Replaces>,
+    /// No release up to 0.5.0 wrote this.
+    #[n(14)]
+    pub root: Option<job_key::Root>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -501,6 +504,10 @@ impl Accepted {
         let own = self.key?;
         let folded = KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?);
         (!own.is_spelt_as(folded)).then_some(folded)
+    }
+
+    pub fn root(&self) -> Option<job_key::Root> {
+        Some(job_key::Root::of(&codec::decode::<Request>(&self.request.body).ok()?.key?))
     }
 
     /// What its key is [filed under](job_key::filed_under). Any task may gain `require_key` later.

@@ -56,6 +56,28 @@ fn a_key_with_many_zeros_bars_its_lookalikes_after_its_job_is_dropped() {
 }
 
 #[test]
+fn a_guess_finds_a_dropped_jobs_key_among_others_with_the_same_digits() {
+    let mut bench = Bench::new();
+    for key in ["P1-01", "P1-10"] {
+        let request = bench.keyed("sequence", key);
+        let job = bench.submit(OWNER, &request);
+        bench.finish(job);
+        bench.ask(OWNER, ClientMessage::Delivered(job));
+    }
+    bench.pass(20 * DAY);
+    bench.restart();
+    assert_eq!((bench.worker.status().jobs, bench.spawned.len()), (0, 2));
+    for (key, spent) in [("P1-1", "P1-01"), ("P001-010", "P1-10")] {
+        let request = bench.keyed("sequence", key);
+        let job = bench.submit(OWNER, &request);
+        let Some(Verdict::Refused(Reason::BadKey, why)) = bench.verdict(job) else {
+            panic!("{key}: {:?}", bench.verdict(job))
+        };
+        assert!(why.contains(&format!("{spent:?} is spent")), "{why}");
+    }
+}
+
+#[test]
 fn a_keyed_result_waits_until_it_is_collected_or_given_up() {
     let mut bench = Bench::new();
     let requests = ["collected", "deleted", "removed"].map(|key| bench.keyed("single", key));

@@ -331,13 +331,15 @@ impl<D: Disk> Worker<D> {
 
     /// Each with its spelling, if a guess found it.
     pub(super) fn spent_lookalikes(&mut self, key: &str) -> Result<Vec<(Option<String>, KeyUse)>> {
-        let (mut all, mut others) = (Vec::new(), job_key::lookalikes(key));
+        let may_have_twins = self.state.keys.may_have_other_zeros(key);
+        let guess = if may_have_twins { job_key::lookalikes } else { job_key::exponents };
+        let (mut all, mut others) = (Vec::new(), guess(key));
         let (own, bare) = (job_key::form(key, Case::Kept), job_key::unpadded(key));
         let (family, filed) = (Family::of(key), self.state.keys.padded(Family::of(&bare)));
         if bare != own {
             // The key's own guesses change only some of its numbers at once.
             let known = HashSet::<_>::from_iter(others.iter().cloned().chain([own]));
-            let more = job_key::lookalikes(&bare).into_iter().chain([bare]);
+            let more = guess(&bare).into_iter().chain([bare]);
             others.extend(more.filter(|it| !known.contains(it)));
         }
         others.retain(|other| self.state.keys.may_match(other));
