@@ -111,9 +111,12 @@ impl<D: Disk> Log<D> {
     }
 
     /// Comes before the copy, which leaves no other trace. False means that the disk is full.
-    fn note_behind(&mut self, term: u64) -> Result<bool> {
+    fn note_behind(&mut self, entry: Position) -> Result<bool> {
         // A term is in the marks before its first entry is sent. This start's bid may come before the copy.
-        let is_old = term > self.opened_term || self.marks.held == (0, 0);
+        let is_later = entry.term > self.opened_term;
+        // A mirror that only claims a better log can send back what this start has written.
+        let is_echo = is_later && entry.term <= self.last().term && self.includes(entry)?;
+        let is_old = is_later && !is_echo || self.marks.held == (0, 0);
         let is_news = is_old
             && self.marks.went_back.replace(true).is_none()
                 | self.marks.has_caught_up.take().is_some();
@@ -197,7 +200,7 @@ impl<D: Disk> Log<D> {
                 let is_first = outcome == Adopted::Rejected;
                 return Ok(if is_first { Adopted::Withheld } else { outcome });
             }
-            if !self.note_behind(entry.term)? {
+            if !self.note_behind(entry.position())? {
                 return Ok(Adopted::Rejected);
             }
             if kind == Kind::Manifest {

@@ -108,6 +108,25 @@ fn random_lies_from_every_mirror_cost_an_intact_disk_no_entry() {
 }
 
 #[test]
+fn a_worker_that_is_sent_its_own_entries_does_not_take_its_disk_for_old() {
+    let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
+    let mut world = World::running(3);
+    let before = world.commit(0, b"started");
+    world.cut_power(0, 0);
+    world.start(0);
+    // It wins a term, and is outbid before it can commit.
+    world.run_until("a term", |world| world.journal(0).last_seq() > before);
+    (1..3).for_each(|node| world.nodes[node].up = false);
+    world.run_for(SECOND);
+    let true_log = world.call(0, ToMirror::Read(1, None)).1;
+    (1..3).for_each(|node| world.nodes[node].up = true);
+    (0..3).for_each(|node| claim(&mut world, node, 1000, endless, true_log.clone()));
+    world.run_for(60 * SECOND);
+    assert!(world.journal(0).was_behind(), "no copy was begun");
+    assert!(!world.journal(0).went_back());
+}
+
+#[test]
 fn all_mirrors_together_cannot_fence_a_worker_without_a_rivals_entry() {
     let endless = Position { term: u64::MAX, seq: u64::MAX, ..Position::default() };
     for (nodes, term) in [(1, 1000), (3, 1000), (3, u64::MAX)] {
