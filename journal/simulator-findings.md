@@ -156,3 +156,11 @@ been rolled back served a large result to nobody until the worker's next survey.
 
 Of 263 mutants, 210 were tried between 511e383 and ee6b8c7, and all were caught. Two for claims needed more than 2,000 seeds, and one story for a full
 home needed 16 seeds where it had 3.
+
+## Two seeds at 3359566a
+
+- **41011424: [a lying mirror made a worker doubt its disk](bugs/a-lying-mirror-makes-a-worker-doubt-its-disk.md).** The checker was right.
+- **41001032: the story was wrong.** A shim died under one of the guest's reagents, so the worker paused that task until its owner had looked at the
+  instrument, as it must. The plots about grants were older than that pause, and had no owner to end it. Theirs now ends only a pause that names one of the
+  jobs that the plot waits for. Any other pause, and any job that stays open afterwards, still fails the seed.
+  `a_guests_reagent_behind_a_killed_shim_waits_only_for_the_owner` shows both the wait and its end.

@@ -249,8 +249,14 @@ impl Story {
         self.until_answered()
     }
 
-    fn until_over(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
+    /// The owner ends only a pause that follows the lost run of one of these jobs.
+    pub(super) fn until_over(&mut self, jobs: &[JobId]) -> Result<(), Violation> {
         self.until("one of the guest's jobs stays open", |story| {
+            let copy = story.only_copy();
+            let pause = story.world.status(copy).and_then(|mut it| it.pauses.pop());
+            if pause.and_then(|it| it.interrupted_job).is_some_and(|job| jobs.contains(&job)) {
+                story.world.end_a_pause(copy);
+            }
             Ok(jobs.iter().all(|&job| story.guests(job).is_some_and(|entry| !entry.is_open())))
         })
     }

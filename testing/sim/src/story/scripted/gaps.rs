@@ -3,7 +3,7 @@
 use super::{WORKER, witnesses::SECOND};
 use crate::{
     Violation,
-    story::Story,
+    story::{Story, grants::LIMITS},
     world::{Site, Stop, Who},
 };
 use sealrun_client::core::Draft;
@@ -136,6 +136,21 @@ fn a_reagents_task_pauses_after_a_lost_run() -> Result<(), Violation> {
     assert_eq!([lost, next].map(|job| story.state(job)), [Some(State::Interrupted), None]);
     story.world.end_a_pause(0);
     story.step_until(|story| story.world.checker.has_run(next))
+}
+
+#[test]
+fn a_guests_reagent_behind_a_killed_shim_waits_only_for_the_owner() -> Result<(), Violation> {
+    let mut story = Story::with_sure_tasks()?;
+    story.allow_the_guest(&LIMITS)?;
+    let jobs = story.queue_work(&["reagent"]);
+    story.step_until(|story| story.world.shims.is_running(jobs[0]))?;
+    story.world.kill_shim(story.world.shims_with(0, jobs[0])[0]);
+    story.world.run_for(60 * SECOND)?;
+    let status = story.world.status(0).expect("it runs");
+    assert!(status.queued > 0 && status.pauses[0].interrupted_job == Some(jobs[0]));
+    story.until_over(&jobs)?;
+    assert!(jobs.iter().all(|&job| story.world.checker.has_run(job)));
+    Ok(())
 }
 
 impl Story {

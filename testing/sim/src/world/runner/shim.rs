@@ -173,7 +173,7 @@ impl World {
         }
     }
 
-    pub(super) fn kill_shim(&mut self, id: ShimId) {
+    pub fn kill_shim(&mut self, id: ShimId) {
         if let Some(shim) = self.shims.all.remove(&id).filter(|it| it.has_worker) {
             self.reap(shim.copy, id.slot);
         }
