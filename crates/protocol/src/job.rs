@@ -66,6 +66,9 @@ pub struct Request {
     /// For a sheet's row without a key, if the worker's card says that it knows rows.
     #[n(17)]
     pub row: Option<Box<Row>>,
+    /// Its result may be a [`Tree`], which releases up to 0.5.0 cannot read. Otherwise it is one blob.
+    #[n(18)]
+    pub takes_trees: Option<bool>,
 }
 
 /// What the client knew of a request's key. A task's `require_key` may change after it was signed.

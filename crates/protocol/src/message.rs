@@ -335,6 +335,9 @@ pub struct Card {
     /// For asking its mirrors about reagents' keys, if the user may run any.
     #[n(12)]
     pub list_key: Option<crate::key_list::ListKey>,
+    /// Whether a request may have a tree, or ask for one. Releases up to 0.5.0 would refuse it.
+    #[n(13)]
+    pub knows_trees: Option<bool>,
 }
 
 /// How busy a worker or a pool is, with everybody's jobs.

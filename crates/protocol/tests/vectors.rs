@@ -89,6 +89,7 @@ fn make() -> Value {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        takes_trees: None,
         row: None,
         priority: None,
         replaces: None,

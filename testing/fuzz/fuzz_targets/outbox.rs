@@ -57,6 +57,7 @@ fn segment() -> Vec<u8> {
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        takes_trees: None,
         row: None,
         priority: None,
         replaces: None,

@@ -46,6 +46,7 @@ impl Offline {
             waiting: None,
             fleet: None,
             knows_rows: None,
+            knows_trees: None,
             list_key: None,
         };
         let (address, this) = (keys.address(), Self { dir, _unused_port: socket });

@@ -571,6 +571,7 @@ impl Core {
             replaces: draft.replaces,
             priority: draft.priority.unless_normal(),
             key_status: None,
+            takes_trees: None,
             row: draft.row.filter(|_| self.book.knows_rows(worker)).map(Box::new),
         })
     }
@@ -585,6 +586,7 @@ impl Core {
         if self.book.doubts_age(request.worker) {
             return Err(PlanError::ClockStepped);
         }
+        request.takes_trees = request.task().and(card.knows_trees);
         // The card was written before it came, so its delay errs towards early expiry.
         let age_ms = now.wall_ms.saturating_sub(self.book.seen_ms(pinned));
         let worker_now = card.time_ms.saturating_add(age_ms);

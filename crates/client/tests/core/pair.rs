@@ -237,6 +237,7 @@ impl Pair {
                     waiting: None,
                     fleet: None,
                     knows_rows: None,
+                    knows_trees: None,
                     list_key: None,
                 };
                 return vec![WorkerMessage::Card(*number, card)];

@@ -155,6 +155,7 @@ impl<D: Disk> Worker<D> {
             load: grant.map(|_| self.load().into()),
             fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
             knows_rows: Some(true),
+            knows_trees: Some(true),
             list_key: self.state.grant_of(caller.user).and_then(|it| self.list_key_for(it)),
             takes_replacements: Some(true),
         }

@@ -129,7 +129,9 @@ impl<D: Disk> Worker<D> {
         let now = self.now.tick;
         for (job, _) in Vec::from_iter(self.outflows.first_looks.extract_if(.., |_, at| *at <= now))
         {
-            self.outflow(job).handle_running(now);
+            if self.scheduler.get(&job).is_some_and(|it| it.takes_trees) {
+                self.outflow(job).handle_running(now);
+            }
         }
         let Outflows { all, due, .. } = &mut self.outflows;
         due.extend(

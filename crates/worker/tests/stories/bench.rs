@@ -191,6 +191,7 @@ impl Bench {
             inputs: None,
             plain_inputs: None,
             key_status: None,
+            takes_trees: None,
             row: None,
             priority: None,
             replaces: None,

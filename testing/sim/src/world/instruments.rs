@@ -253,6 +253,7 @@ pub fn keyed_request(
         inputs: None,
         plain_inputs: None,
         key_status: None,
+        takes_trees: card.knows_trees,
         priority: None,
         replaces: None,
         row: None,

@@ -6,6 +6,7 @@ use std::mem;
 
 pub const OVERSIZE: &str = "its output passed the task's max_output";
 pub const TOO_LARGE: &str = "its output is too large for the worker's disk";
+pub const NO_TREE: &str = "its output is too large for the release of sealrun that submitted it";
 pub const LOST: &str = "the task exited, but its output was lost with the worker's disk";
 pub const CHANGED: &str = "the task exited, but its output changed or was damaged before it was \
                            stored, so it may not be whole";

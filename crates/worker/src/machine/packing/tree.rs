@@ -20,7 +20,9 @@ impl<D: Disk> Worker<D> {
     /// needs no mirror to answer. But that is not worth sending again what has left early.
     /// Beside one holder no copy can make way, so all of them must fit in the room for copies.
     pub(super) fn wants_tree(&mut self, job: JobId, len: u64) -> bool {
-        if len <= LARGE_BYTES || len > MAX_BLOB_BYTES {
+        if !self.scheduler[&job].takes_trees {
+            return false;
+        } else if len <= LARGE_BYTES || len > MAX_BLOB_BYTES {
             return len > LARGE_BYTES;
         }
         let facts = self.facts_for(job);

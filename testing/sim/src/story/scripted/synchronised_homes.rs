@@ -342,6 +342,7 @@ fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
             waiting,
             fleet,
             knows_rows: None,
+            knows_trees: None,
             list_key: None,
             load: None,
             takes_replacements: None,
