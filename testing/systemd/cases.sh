@@ -21,10 +21,10 @@ await() {
 
 as_worker() { setpriv --reuid sealrun --regid sealrun --init-groups env -u SEALRUN_HOME "$@"; }
 
-# start NAME SCRIPT: a job that runs the script, once `release NAME` has been called.
+# start NAME SCRIPT [TASK]: a job that runs the script, once `release NAME` has been called.
 start() {
   echo "$2" >"$lab/$1.sh"
-  sealrun submit w script "name=$1" --key "$1" >/dev/null 2>$lab/said || fail "$(cat $lab/said)"
+  sealrun submit w "${3:-script}" "name=$1" --key "$1" >/dev/null 2>$lab/said || fail "$(cat $lab/said)"
   await test -e "$lab/$1.began"
 }
 
@@ -66,6 +66,11 @@ command = ["bash", "$lab/task", "{name}"]
 params.name = { type = "string" }
 max_output = "10MiB"
 linger = "10s"
+[tasks.small]
+command = ["bash", "$lab/task", "{name}"]
+params.name = { type = "string" }
+max_output = "10MiB"
+needs = { memory = "20MiB" }
 END
   systemctl start sealrun-worker@w
   await sealrun add w "$address" >/dev/null 2>&1
@@ -97,6 +102,16 @@ case_so_does_one_for_the_units_limit() {
   systemctl set-property --runtime sealrun-slots@w MemoryMax=100M
   start limited 'tail /dev/zero | gzip >reads.gz'
   expect limited failed "lack of memory"
+}
+
+case_a_job_is_held_to_the_memory_that_it_needs() {
+  start greedy 'head -c 100M /dev/zero | tail | wc -c' small
+  start modest 'head -c 10M /dev/zero | tail | wc -c' small
+  expect greedy failed "lack of memory"
+  # The other slot is still taken.
+  start unlimited 'head -c 100M /dev/zero | tail | wc -c'
+  expect unlimited succeeded
+  expect modest succeeded
 }
 
 case_a_strangers_kill_fails_no_job() {

@@ -1,4 +1,4 @@
-//! A cgroup for each slot, in which Linux counts the processes that it kills for lack of memory.
+//! A cgroup for each slot, in which Linux limits memory, and counts the processes that it kills for lack of it.
 //!
 //! They lie in a systemd unit of their own. The worker's cannot hold them: Linux lets no process
 //! into a cgroup that passes a controller down, so systemd could not restart it while a job ran.
@@ -17,6 +17,8 @@ const UNIT_VARIABLE: &str = "SEALRUN_SLOTS_UNIT";
 const ROOT: &str = "/sys/fs/cgroup";
 /// For the unit's own process.
 const IDLE: &str = "idle";
+/// For what a shim may come to need while it watches a job.
+const SHIM_BYTES: u64 = 32 << 20;
 
 /// A cgroup that was named for this worker, and that systemd says it has delegated to its account.
 #[derive(Clone, Encode, Decode)]
@@ -31,6 +33,10 @@ pub struct Cgroups {
 pub struct SlotCgroup {
     events: File,
     kills: Cell<u64>,
+    /// Opened before the sandbox makes them read-only.
+    limit: File,
+    usage: File,
+    may_be_limited: Cell<bool>,
 }
 
 impl Cgroups {
@@ -54,8 +60,15 @@ impl Cgroups {
     pub fn enter(&self, slot: u16) -> io::Result<SlotCgroup> {
         let (name, unit) = (format!("slot-{slot}"), &self.unit);
         let entered = self.attach(&name, std::process::id()).and_then(|()| {
-            let events = File::open(self.path.join(name).join("memory.events"))?;
-            Ok(SlotCgroup { kills: count_kills(&events)?.into(), events })
+            let dir = self.path.join(name);
+            let events = File::open(dir.join("memory.events"))?;
+            Ok(SlotCgroup {
+                kills: number_in(&events, "oom_kill")?.into(),
+                events,
+                limit: File::options().write(true).open(dir.join("memory.max"))?,
+                usage: File::open(dir.join("memory.stat"))?,
+                may_be_limited: true.into(),
+            })
         });
         entered.map_err(|error| {
             let why = format!(
@@ -108,16 +121,44 @@ impl SlotCgroup {
     /// Since the last call. Linux counts a kill before it sends the signal, whether the cgroup or the
     /// machine was short: see `oom_kill` in its cgroup-v2.rst.
     pub fn take_kills(&self) -> io::Result<u64> {
-        count_kills(&self.events).map(|now| now.saturating_sub(self.kills.replace(now)))
+        number_in(&self.events, "oom_kill").map(|now| now.saturating_sub(self.kills.replace(now)))
+    }
+
+    /// To so much more than it holds now and cannot give back, as in an earlier job's files on a tmpfs.
+    pub fn limit_memory(&self, bytes: Option<u64>) -> io::Result<()> {
+        let text = match bytes {
+            Some(bytes) => {
+                let held = number_in(&self.usage, "anon")? + number_in(&self.usage, "shmem")?;
+                bytes.saturating_add(held + SHIM_BYTES).to_string()
+            }
+            None if self.may_be_limited.get() => "max".into(),
+            None => return Ok(()),
+        };
+        self.limit.write_all_at(text.as_bytes(), 0)?;
+        self.may_be_limited.set(bytes.is_some());
+        Ok(())
     }
 }
 
-fn count_kills(events: &File) -> io::Result<u64> {
-    let mut bytes = [0; 512];
-    let len = events.read_at(&mut bytes, 0)?;
+fn number_in(file: &File, name: &str) -> io::Result<u64> {
+    let mut bytes = [0; 4096];
+    let len = file.read_at(&mut bytes, 0)?;
     let text = String::from_utf8_lossy(&bytes[..len]);
-    let count = text.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok());
-    count.ok_or_else(|| io::Error::other("memory.events has no count of kills"))
+    let number =
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+    number.ok_or_else(|| io::Error::other(format!("the cgroup has no count of `{name}`")))
+}
+
+/// The least `memory.max` of the cgroups that this process can see above itself, as in a container.
+pub fn memory_limit() -> Option<u64> {
+    let own = fs::read_to_string("/proc/self/cgroup").ok()?;
+    least_limit(ROOT.as_ref(), own.lines().find_map(|line| line.strip_prefix("0::/"))?.as_ref())
+}
+
+fn least_limit(root: &Path, group: &Path) -> Option<u64> {
+    let limit =
+        |dir| fs::read_to_string(root.join(dir).join("memory.max")).ok()?.trim().parse().ok();
+    group.ancestors().filter_map(limit).min()
 }
 
 fn run(program: &str, args: &[&str]) -> io::Result<String> {
@@ -128,4 +169,15 @@ fn run(program: &str, args: &[&str]) -> io::Result<String> {
         true => Ok(text(&said.stdout)),
         false => Err(io::Error::other(format!("{program} says: {}", text(&said.stderr)))),
     }
+}
+
+#[test]
+fn the_least_limit_above_a_group_counts() {
+    let root = tempfile::tempdir().unwrap();
+    fs::create_dir_all(root.path().join("a/b")).unwrap();
+    assert_eq!(least_limit(root.path(), "a/b".as_ref()), None);
+    for (dir, limit) in [("", "900\n"), ("a", "700\n"), ("a/b", "max\n")] {
+        fs::write(root.path().join(dir).join("memory.max"), limit).unwrap();
+    }
+    assert_eq!(["a/b", ""].map(|it| least_limit(root.path(), it.as_ref())), [Some(700), Some(900)]);
 }

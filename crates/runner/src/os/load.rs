@@ -80,12 +80,13 @@ fn only_a_queue_for_the_cores_amid_many_starts_is_crowding() {
     assert_eq!(gauge.judge("", began + LONGEST_SAMPLE), None);
 }
 
-/// The cores that this process may use, and the machine's memory.
+/// The cores and the memory that this process may use.
 pub fn machine_size() -> sealrun_protocol::Amount {
     let system = rustix::system::sysinfo();
+    let installed = system.totalram as u64 * u64::from(system.mem_unit);
     sealrun_protocol::Amount {
         cpus: std::thread::available_parallelism().map_or(1, |it| it.get() as u64),
-        memory_bytes: system.totalram as u64 * u64::from(system.mem_unit),
+        memory_bytes: installed.min(super::cgroup::memory_limit().unwrap_or(u64::MAX)),
         gpus: 0,
     }
 }

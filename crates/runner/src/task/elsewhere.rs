@@ -8,7 +8,7 @@ impl Tasks {
         let all = self.describe().into_iter().zip(self.0.values());
         all.map(|(info, task)| Definition {
             info,
-            digest: task.digest,
+            digest: task.digest(),
             resources: task.needs.map(|_| total),
         })
         .collect()
@@ -46,6 +46,7 @@ fn without_command(Definition { info, digest, .. }: &Definition) -> Option<Task>
         expected_output: 0,
         stops_at_limit: true,
         reserve: None,
+        covers: Default::default(),
         digest: *digest,
     })
 }

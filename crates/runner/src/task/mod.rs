@@ -1,5 +1,6 @@
 //! The `[tasks]` table of `worker.toml`, and the commands that it allows.
 
+mod covers;
 mod daemons;
 mod elsewhere;
 mod needs;
@@ -7,6 +8,7 @@ mod param;
 mod template;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
@@ -18,6 +20,8 @@ use sealrun_protocol::{Amount, Hash, JobId, MAX_NAMED_READERS, Reader, codec};
 use serde::Deserialize;
 
 use crate::verdict::EndRules;
+use covers::Covers;
+pub(crate) use covers::Seen;
 pub use needs::Resources;
 pub use param::ValueError;
 use param::{Param, Scalar};
@@ -67,6 +71,8 @@ pub struct Task {
     expected_output: u64,
     stops_at_limit: bool,
     reserve: Option<u64>,
+    covers: Covers,
+    /// Without its `covers`.
     digest: Hash,
 }
 
@@ -121,6 +127,11 @@ pub struct Launch {
     /// Logs past this always do.
     #[n(19)]
     pub(crate) max_logs: u64,
+    #[n(20)]
+    pub(crate) covers: Covers,
+    /// The most that it may take, where its slot has a cgroup.
+    #[n(21)]
+    pub(crate) memory_bytes: Option<u64>,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -145,6 +156,15 @@ impl Tasks {
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Task)> {
         self.0.iter().map(|(name, task)| (&**name, task))
+    }
+
+    /// Reads the files that the tasks cover. Says which tasks' jobs must wait, and why.
+    pub fn approve_covers(&mut self) -> Vec<String> {
+        let approve = |(name, task): (&String, &mut Task)| {
+            let error = task.covers.approve().err()?;
+            Some(format!("task {name} waits for a reload, as its `covers` cannot be read: {error}"))
+        };
+        self.0.iter_mut().filter_map(approve).collect()
     }
 
     /// Says which tasks' programs this account could not start just now, and why.
@@ -191,7 +211,9 @@ impl Task {
     /// `slots`, `needs`, `require_key`, `reserve`, `linger`, `daemons`, `rewinds`, `stop_grace`,
     /// `pause_on_interrupt` or `readers`.
     pub fn digest(&self) -> Hash {
-        self.digest
+        let with =
+            |files: Hash| Hash::labelled("sealrun/1/task-covers", &[&self.digest.0, &files.0]);
+        self.covers.contents().map_or(self.digest, with)
     }
 
     /// The most that a job's logs and files may hold together, in bytes.
@@ -272,6 +294,8 @@ impl Task {
             },
             max_output: self.max_output,
             max_logs: self.expected_output,
+            covers: self.covers.clone(),
+            memory_bytes: self.needs.map(|it| it.memory_bytes).filter(|&it| it > 0),
             stops_at_limit: self.stops_at_limit,
             user: String::new(),
             pool: Hash::default(),
@@ -328,6 +352,8 @@ struct Definition {
     env: BTreeMap<String, String>,
     #[serde(default)]
     outputs: Vec<String>,
+    #[serde(default)]
+    covers: Vec<PathBuf>,
     timeout: Option<String>,
     linger: Option<String>,
     daemons: Option<Vec<String>>,
@@ -402,6 +428,7 @@ impl TryFrom<Definition> for Task {
             env: template::env(&written.env, &written.params)?,
             stop_grace: duration("stop_grace", written.stop_grace)?.unwrap_or(DEFAULT_STOP_GRACE),
             reserve: size("reserve", written.reserve)?,
+            covers: Covers::new(written.covers)?,
             daemons: written.daemons,
             rewinds: written.rewinds,
             slots: written.slots,

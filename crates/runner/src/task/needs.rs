@@ -7,6 +7,8 @@ use std::{collections::BTreeMap, num::NonZero};
 
 const CPUS_VARIABLE: &str = "SEALRUN_CPUS";
 const GPUS_VARIABLE: &str = "CUDA_VISIBLE_DEVICES";
+/// Without it, CUDA numbers the cards by their speed, and not as `nvidia-smi` does.
+const GPU_ORDER: (&str, &str) = ("CUDA_DEVICE_ORDER", "PCI_BUS_ID");
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -66,7 +68,11 @@ impl Resources {
 impl Launch {
     /// Tells the task what it has been given, unless its own `env` says otherwise.
     pub fn assign(&mut self, cpus: u64, gpus: &[String]) {
-        for (name, value) in [(CPUS_VARIABLE, cpus.to_string()), (GPUS_VARIABLE, gpus.join(","))] {
+        let order = (!gpus.is_empty()).then_some(GPU_ORDER);
+        let (cpus, gpus) = (cpus.to_string(), gpus.join(","));
+        for (name, value) in
+            [(CPUS_VARIABLE, &*cpus), (GPUS_VARIABLE, &gpus)].into_iter().chain(order)
+        {
             if self.variable(name).is_none() {
                 self.env.push(format!("{name}={value}"));
             }

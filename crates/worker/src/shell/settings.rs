@@ -22,6 +22,8 @@ use tokio::{
 };
 
 const READ_WAIT: Duration = Duration::from_secs(10);
+/// They may hold a large model, or be on a share that hangs.
+const COVERS_WAIT: Duration = Duration::from_secs(300);
 const OLD_SETTINGS: &str = "worker.toml.old";
 /// The journal's copies of included files, numbered in the order of `include`.
 const INCLUDED: &str = "included";
@@ -43,8 +45,25 @@ pub(super) async fn read(
         let config = timeout(READ_WAIT, on_thread(move || setup::check(&dir))).await;
         let late =
             |_| Err(anyhow!("worker.toml, or a file that it includes, takes too long to read"));
-        let _ = events.send(Event::Read(reading, config.unwrap_or_else(late).into()));
+        let config = match config.unwrap_or_else(late) {
+            Ok(config) => Ok(with_covers(config).await),
+            failed => failed,
+        };
+        let _ = events.send(Event::Read(reading, config.into()));
     }
+}
+
+/// A task whose files cannot be read must not keep the others, or the results, from being served.
+pub(super) async fn with_covers(mut config: Config) -> Config {
+    let mut tasks = config.tasks.clone();
+    match timeout(COVERS_WAIT, on_thread(move || (tasks.approve_covers(), tasks))).await {
+        Ok((warnings, tasks)) => {
+            warnings.iter().for_each(|why| tracing::warn!("{why}"));
+            config.tasks = tasks;
+        }
+        Err(_) => tracing::warn!("tasks with `covers` wait for a reload, as reading took too long"),
+    }
+    config
 }
 
 /// The reload of a SIGHUP, whose answer goes to the log.

@@ -114,8 +114,10 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
             let config = sealrun_worker::check(&at.dir)?;
             let too_large = config.too_large(sealrun_worker::machine_size()).into_iter();
             let refused = |(task, it)| format!("task {task} needs {it}, so its jobs are refused");
-            let (tasks, too_large) = (config.tasks, too_large.map(refused).collect());
-            let warnings = [tasks.missing_programs(), tasks.missing_daemons(), too_large].concat();
+            let (mut tasks, too_large) = (config.tasks, too_large.map(refused).collect());
+            let unread = tasks.approve_covers();
+            let warnings =
+                [tasks.missing_programs(), tasks.missing_daemons(), unread, too_large].concat();
             warnings.iter().for_each(|why| output::note(format!("warning: {why}")));
             // Only a running worker knows its queue.
             if let Ok(Value::String(warning)) = ask(&at.dir, Admin::Misfits).await {
