@@ -34,7 +34,7 @@ ADDITIONS = [
     ),
     ("worker/src/machine/calls.rs", "name_members(caller, &known),", "ClientMessage::Novel(_) => {}"),
     (
-        "worker/src/machine/admission.rs",
+        "worker/src/machine/admission/mod.rs",
         "let job = Request::id(&signed);",
         "self.sessions.send_with_next(caller.session, WorkerMessage::Novel(1));",
     ),

@@ -7,7 +7,7 @@ mod results;
 mod taken;
 mod work;
 
-pub use keys::Spent;
+pub use keys::{Inherited, Spent};
 pub use work::Work;
 
 use super::{Error, Result, Worker};

@@ -1,8 +1,9 @@
-//! Decides a child, once. As for any request, one that may have run is never called refused.
+//! Decides a child, once. It passes the checks of a user's request, and as for that, one that may have
+//! run is never called refused.
 
 use super::{HANDED_BACK, not_in_pools};
 use crate::{
-    machine::{Mode, Result, Worker, commits::draft, sessions::Caller},
+    machine::{Mode, Result, Worker, admission::Decision, sessions::Caller},
     state::{
         Phase,
         record::{Accepted, Grant, Head, Record},
@@ -11,7 +12,7 @@ use crate::{
 use sealrun_protocol::{
     Address, GrantId, Hash, JobId,
     fleet::{Kind, Roster},
-    job::{Reason, Request, Statement, Verdict},
+    job::{Reason, Request, Verdict},
     pool::{Child, Work},
     signed::{Signed, Verifier},
 };
@@ -42,39 +43,27 @@ impl<D: Disk> Worker<D> {
         if work.as_ref().is_some_and(|it| it.roster > version) {
             self.read_roster_soon();
         }
-        if !self.can_record() {
+        if !self.can_record() || self.wait_for_deadline(child.deadline_ms).is_some() {
             return Ok(());
         }
         let mut head = Head { job: id, grant: GrantId::default(), deadline_ms: child.deadline_ms };
         let is_behind = work.as_ref().is_some_and(|it| it.roster > version);
-        let later = || (Reason::Expired, HANDED_BACK.into());
         let checked = work.ok_or_else(later).and_then(|work| self.check_child(&child, work));
         self.sessions.watch(session, id);
         let (signed, request, task) = match checked {
-            Ok(checked) if self.journal.has_recovery() => checked,
-            refused => {
+            Ok(checked) => checked,
+            Err(refusal) => {
                 // The next roster may allow it.
-                let (reason, why) = refused.err().filter(|_| !is_behind).unwrap_or_else(later);
+                let (reason, why) = if is_behind { later() } else { refusal };
                 let statement = self.draft(id, Verdict::Refused(reason, why));
                 return self.record(Record::Settled(head, statement));
             }
         };
         head.grant = request.grant;
-        let (time_ms, bytes) = (self.state.clock.time_ms(), signed.body.len());
-        self.record(Record::Accepted(Accepted {
-            head,
-            request: signed,
-            receipt: draft(&Statement { job: id, time_ms, verdict: Verdict::Accepted }),
-            task,
-            // Its key is the pool's.
-            key: None,
-            scope: None,
-            readers: self.readers_for(&request),
-            first_in: None,
-            replaced: None,
-            signer: None,
-            child: Some(child.into()),
-        }))?;
+        let bytes = signed.body.len();
+        // Its key and its row are the pool's to remember.
+        let plain = self.acceptance(head, signed, &request, task);
+        self.record(Record::Accepted(Accepted { child: Some(child.into()), ..plain }))?;
         self.enqueue(id, request, task, bytes);
         Ok(())
     }
@@ -126,12 +115,16 @@ impl<D: Disk> Worker<D> {
             grant.ok_or_else(|| denied("the identity that signed it has no grant there"))?;
         let (signed, request) = verified.into_parts();
         let request = child.as_own(request, grant.id);
-        // The pool has judged these three.
+        // The pool has judged its key, its large inputs and its sources.
         let mut own = request.clone();
         own.spell_out();
-        let own = Request { key: None, inputs: None, sources: None, ..own };
-        let task = self.check(&own, grant, false)?;
-        Ok((signed, request, task))
+        let inputs = own.inputs.take_if(|it| it.is_inline());
+        match self.judge(&Request { key: None, inputs, sources: None, ..own }, grant, false) {
+            Decision::Accept { task } => Ok((signed, request, task)),
+            Decision::Settle(Verdict::Refused(reason, why)) => Err((reason, why)),
+            // Where a user would wait, the pool tries another member.
+            _ => Err(later()),
+        }
     }
 
     fn is_one_person(&self, old: Address, new: Address) -> bool {
@@ -150,4 +143,9 @@ impl<D: Disk> Worker<D> {
             self.state.grant_of(people.find(|(it, _)| it.addresses().contains(&user))?.1)
         })
     }
+}
+
+/// The refusal that lets the pool try this member again.
+fn later() -> Refusal {
+    (Reason::Expired, HANDED_BACK.into())
 }
