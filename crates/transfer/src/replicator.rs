@@ -296,7 +296,7 @@ impl Replicator {
     /// Has the mirrors drop a blob, tracked or not.
     pub fn forget(&mut self, blob: BlobId, now: Duration) {
         self.untrack(blob);
-        self.survey(blob, now);
+        self.mirrors.iter_mut().for_each(|mirror| mirror.ask([blob], now));
     }
 
     /// Leaves what the mirrors have of a blob as it is.
