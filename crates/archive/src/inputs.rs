@@ -5,7 +5,7 @@
 
 use super::manifest::{Entry, Found, Kind, MAX_ENTRIES, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
 use crate::os::{self, Version};
-use crate::staging::STAGE_PREFIX;
+use crate::staging::UNFINISHED;
 use crate::{At, Error};
 use sealrun_protocol::limits::MAX_CONTENT_BYTES;
 use sealrun_storage::FileExt;
@@ -217,7 +217,8 @@ fn members(given: &BTreeMap<String, PathBuf>) -> impl Iterator<Item = Result<Mem
 
 fn member(given: Arc<(String, PathBuf)>, step: walkdir::DirEntry) -> Result<Member, Error> {
     let inner = step.path().strip_prefix(&given.1).expect("a walk stays under its root").into();
-    if step.file_name().as_encoded_bytes().starts_with(STAGE_PREFIX.as_bytes()) {
+    let name = step.file_name().as_encoded_bytes();
+    if UNFINISHED.iter().any(|prefix| name.starts_with(prefix.as_bytes())) {
         return Err(Error::Inputs(format!(
             "{:?} is an unfinished download, perhaps of a run on these very inputs. `sealrun jobs` \
              lists that job, and `sealrun fetch` saves it. Repeat this command only for a new run",

@@ -33,7 +33,7 @@ pub use os::THIS_SYSTEM;
 pub use selection::Selection;
 #[cfg(target_os = "linux")]
 pub use source::Source;
-pub use staging::Staging;
+pub use staging::{EARLY_PREFIX, Staging};
 pub use verify::{find_saved, refill, verify, verify_listed};
 
 use bytes::Bytes;

@@ -386,7 +386,11 @@ impl Drop for Staging {
     }
 }
 
-pub(super) const STAGE_PREFIX: &str = ".sealrun-partial-";
+const STAGE_PREFIX: &str = ".sealrun-partial-";
+/// Of the folder for what is pulled while its job still runs.
+pub const EARLY_PREFIX: &str = ".sealrun-early-";
+/// How the name of each kind of unfinished download begins.
+pub(super) const UNFINISHED: [&str; 2] = [STAGE_PREFIX, EARLY_PREFIX];
 
 /// No name in an archive can begin with this, which depends on the archive's own hash.
 pub(super) fn stage_name(content: Hash) -> String {

@@ -2,18 +2,22 @@
 
 use proptest::prelude::*;
 use sealrun_archive::{self as archive, Error, Inline, Inputs};
-use sealrun_client::transfers::packing::{self, Packed};
+use sealrun_client::transfers::{
+    packing::{self, Packed},
+    spool::{Claim, Spool},
+};
 use sealrun_protocol::{Address, Identity, Rng, Secret, job::Payload, limits::MAX_INLINE_BYTES};
 use sealrun_storage::folder::RealFolder;
 use sealrun_transfer::segment::Sealer;
 use std::{
+    collections::BTreeSet,
     ffi::OsStr,
     fs,
     os::unix::{
         ffi::OsStrExt,
-        fs::{PermissionsExt, symlink},
+        fs::{MetadataExt, PermissionsExt, symlink},
     },
-    path::{Path, PathBuf},
+    path::Path,
 };
 use tempfile::tempdir;
 
@@ -36,12 +40,16 @@ fn scan(given: &[(&str, &Path)]) -> Result<Inputs, Error> {
 }
 
 fn packed(inputs: &Inputs) -> Result<Payload, Error> {
-    pack_into(inputs, tempdir().unwrap().path(), &[]).map(|packed| packed.payload)
+    pack_into(inputs, &claim(tempdir().unwrap().path())).map(|packed| packed.payload)
 }
 
-fn pack_into(inputs: &Inputs, spool: &Path, others: &[PathBuf]) -> Result<Packed, Error> {
+fn claim(spool: &Path) -> Claim {
+    Spool::new(RealFolder::at(spool)).claim(&mut Rng::system())
+}
+
+fn pack_into(inputs: &Inputs, claim: &Claim) -> Result<Packed, Error> {
     let sealer = Sealer::for_inputs(&Identity::from_seed(Secret([1; 32])), Address::default());
-    let seal = || packing::seal(inputs, &sealer, &*RealFolder::at(spool), others);
+    let seal = || packing::seal(inputs, &sealer, claim);
     packing::inline(inputs)?.map_or_else(seal, Ok)
 }
 
@@ -216,7 +224,7 @@ fn metadata_changes_the_archive_but_not_the_plain_content() {
         let contents = |bai| {
             let inputs = scan(&[("bam", &bam), ("bai", bai)]).unwrap();
             let Packed { payload, plain } =
-                pack_into(&inputs, tempdir().unwrap().path(), &[]).unwrap();
+                pack_into(&inputs, &claim(tempdir().unwrap().path())).unwrap();
             (payload.content(), plain.unwrap_or([payload.content(); 2]))
         };
         let (without, [bare, same]) = contents(&far);
@@ -274,7 +282,7 @@ fn large_inputs_keep_the_digests_that_release_0_4_0_gave_them() {
     let file = from.path().join("tool");
     fs::write(&file, vec![7; 9 << 20]).unwrap();
     fs::set_permissions(&file, fs::Permissions::from_mode(0o755)).unwrap();
-    let packed = pack_into(&scan(&[("in", &file)]).unwrap(), &from.path().join("spool"), &[]);
+    let packed = pack_into(&scan(&[("in", &file)]).unwrap(), &claim(&from.path().join("spool")));
     assert_eq!(
         packed.unwrap().plain.unwrap().map(|it| it.to_string()),
         [
@@ -285,18 +293,58 @@ fn large_inputs_keep_the_digests_that_release_0_4_0_gave_them() {
 }
 
 #[test]
-fn another_spools_segment_is_shared_only_while_it_is_intact() {
+fn a_sealed_segment_is_shared_while_it_is_intact_and_is_mended_otherwise() {
     let dir = tempdir().unwrap();
-    let [file, first, second, third] = ["reads", "1", "2", "3"].map(|name| dir.path().join(name));
+    let [file, spool] = ["reads", "spool"].map(|name| dir.path().join(name));
     fs::write(&file, noise(1, 5 << 20)).unwrap();
-    let (inputs, others) = (scan(&[("in", &file)]).unwrap(), [first.clone()]);
-    let name = pack_into(&inputs, &first, &[]).unwrap().payload.blob_ids()[0].to_string();
-    let sealed = fs::read(first.join(&name)).unwrap();
-    pack_into(&inputs, &second, &others).unwrap();
-    fs::File::options().write(true).open(first.join(&name)).unwrap().set_len(4 << 20).unwrap();
-    assert_eq!(second.join(&name).metadata().unwrap().len(), 4 << 20);
-    pack_into(&inputs, &third, &others).unwrap();
-    assert!(fs::read(third.join(&name)).unwrap() == sealed);
+    let inputs = scan(&[("in", &file)]).unwrap();
+    let pack = || pack_into(&inputs, &claim(&spool)).unwrap().payload.blob_ids()[0];
+    let path = spool.join(pack().to_string());
+    let (sealed, first) = (fs::read(&path).unwrap(), fs::File::open(&path).unwrap());
+    pack();
+    assert_eq!(path.metadata().unwrap().ino(), first.metadata().unwrap().ino());
+    fs::File::options().write(true).open(&path).unwrap().set_len(4 << 20).unwrap();
+    pack();
+    assert!(fs::read(&path).unwrap() == sealed);
+    assert_eq!(fs::read_dir(&spool).unwrap().count(), 1);
+}
+
+#[test]
+fn no_process_deletes_a_segment_that_another_has_claimed() {
+    let dir = tempdir().unwrap();
+    let [file, path] = ["reads", "spool"].map(|name| dir.path().join(name));
+    fs::write(&file, noise(1, 2 << 20)).unwrap();
+    let (own, other) = (claim(&path), Spool::new(RealFolder::at(&path)));
+    let ids = pack_into(&scan(&[("in", &file)]).unwrap(), &own).unwrap().payload.blob_ids();
+    let tidy = || {
+        other.sweep_claims();
+        other.delete(&other.set_aside(BTreeSet::from_iter(ids.clone())));
+    };
+    tidy();
+    assert!(path.join(ids[0].to_string()).exists());
+    drop(own);
+    tidy();
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+}
+
+#[test]
+fn a_dead_claims_segments_are_spent_unless_it_was_copied_from_another_home() {
+    let dir = tempdir().unwrap();
+    let [file, path, copy] = ["reads", "spool", "copy"].map(|name| dir.path().join(name));
+    fs::write(&file, noise(1, 2 << 20)).unwrap();
+    let own = claim(&path);
+    let ids = pack_into(&scan(&[("in", &file)]).unwrap(), &own).unwrap().payload.blob_ids();
+    let read = |it: fs::DirEntry| (it.file_name(), fs::read(it.path()).unwrap());
+    let files = Vec::from_iter(fs::read_dir(&path).unwrap().flatten().map(read));
+    drop(own);
+    fs::create_dir(&copy).unwrap();
+    for (folder, spent) in [(path, ids), (copy, Vec::new())] {
+        files.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
+        let spool = Spool::new(RealFolder::at(&folder));
+        spool.sweep_claims();
+        assert_eq!(*spool.spent(), BTreeSet::from_iter(spent));
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn an_input_folder_of_links_arrives_as_files() {
 fn an_expired_request_leaves_no_sealed_inputs_and_spends_no_key() {
     let lab = Lab::start();
     lab.write("owner/spool/abandoned.part", "-");
-    lab.write("owner/spool/abandoned/segment", "half sealed");
+    lab.write("owner/spool/abandoned.segment", "half sealed");
     for byte in [b'A', b'A', b'B'] {
         lab.write("reads", vec![byte; 2 << 20]);
         lab.run("run lab copy input=reads --key K --ttl 1ms").exits(13);

@@ -1,6 +1,6 @@
-//! Runs the core's side of the bulk lane, on which it sends large inputs from their spools.
+//! Runs the core's side of the bulk lane, on which it sends large inputs from the spool.
 
-use super::{Shared, spool, state::State};
+use super::{Shared, state::State};
 use crate::core::Core;
 use sealrun_link::LinkEvent;
 use sealrun_protocol::{BlobId, JobId, Now, blob::Shape, job::Blob};
@@ -31,7 +31,7 @@ struct Open {
 
 type Damage = (JobId, PathBuf);
 
-/// One blob in a spool.
+/// One blob in the spool.
 struct Spooled {
     job: JobId,
     path: PathBuf,
@@ -70,8 +70,8 @@ impl BulkLane {
             cx.waker().wake_by_ref();
         }
         let Open { outgoing, damage, .. } = self.0.as_ref()?;
-        let open = |job, spool, &Blob { id, len, .. }: &Blob| {
-            let (path, count) = (spool::file_of(&shared.home, spool, id), Shape { len }.pieces());
+        let open = |job, &Blob { id, len, .. }: &Blob| {
+            let (path, count) = (shared.home.spool(id), Shape { len }.pieces());
             Arc::new(Spooled { job, path, id, count, damage: damage.0.clone() }) as _
         };
         while let Some(step) = core.poll_bulk(open, now) {

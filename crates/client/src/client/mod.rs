@@ -51,12 +51,12 @@ use crate::{
     core::Core,
     folders::SyncedNames,
     outbox::{Contention, Outbox},
-    transfers::Transfers,
+    transfers::{Transfers, spool::Spool},
 };
 use deadline::{Decision, unless_locked_out};
 use sealrun_link::LinkSender;
 use sealrun_protocol::{Address, Rng};
-use sealrun_storage::on_thread;
+use sealrun_storage::{folder::RealFolder, on_thread};
 use std::{
     path::Path,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -97,6 +97,7 @@ struct Shared {
     /// Notified when the relay says anything about itself or a worker, and when a report is heard.
     link_news: Notify,
     transfers: Transfers,
+    spool: Arc<Spool>,
     synced_names: Arc<SyncedNames>,
     input_folders: input_folders::InputFolders,
 }
@@ -141,6 +142,7 @@ impl Client {
         let client = Self(
             Arc::new(Shared {
                 transfers: Transfers::new(home.identity(), home.relays().clone()),
+                spool: Spool::new(RealFolder::at(home.spool_dir())),
                 home,
                 options,
                 runtime: Handle::current(),
@@ -173,14 +175,15 @@ impl Client {
         let client = self.within(Some(self.0.options.patience));
         let closed = async {
             client.finish_reports().await;
-            let deletions = client.state().deletions.clone();
-            drop(deletions.write().await);
             let tidy = |transaction: &mut Transaction| {
                 transaction.prepare_next_start();
                 Ok(())
             };
             let has_acted = client.state().core.has_acted();
-            if has_acted { client.transact(tidy).await } else { client.look(tidy).await }
+            if has_acted { client.transact(tidy).await } else { client.look(tidy).await }?;
+            client.tidy_spool().await?;
+            client.finish_deletions().await;
+            Ok(())
         };
         match closed.await {
             Err(Error::Locked(home)) => {

@@ -64,8 +64,10 @@ impl Client {
         let job = self.over(id).await?;
         let result = self.result(&job).await?;
         let empty = || job.outcome_digest.and(sealrun_archive::inline(&[], &[]));
-        let result = self.package(id, result.or_else(empty).ok_or(Error::NoResult(job.job))?)?;
+        let result = result.or_else(empty).ok_or(Error::NoResult(job.job))?;
         let (filter, sources) = (Filter::Only(only), self.sources(&job));
+        self.check_inputs(&job, (&result, &filter), dir).await?;
+        let result = self.package(id, result)?;
         match self.0.transfers.download_only((&result, &filter), &sources, dir, progress).await {
             Ok(saved) => Ok(saved),
             Err(error) => Err(self.why_unreadable(&job, error).await),
@@ -79,8 +81,8 @@ impl Client {
         progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         let result = self.result(job).await?;
-        if let Some(result) = result.as_ref().filter(|_| self.0.input_folders.any_in(dir)) {
-            self.0.input_folders.check(dir, &self.names_in(job, result).await?)?;
+        if let Some(result) = &result {
+            self.check_inputs(job, (result, &Filter::All), dir).await?;
         }
         // An earlier wait may have pulled scratch that the task then deleted.
         if result.as_ref().is_none_or(Payload::is_inline) {
@@ -97,19 +99,20 @@ impl Client {
         }
     }
 
-    /// Of its folders too, since an empty one also changes an input.
-    async fn names_in(&self, job: &Job, result: &Payload) -> Result<Vec<String>> {
-        let name = |it: &sealrun_archive::Entry| String::from_utf8_lossy(&it.path).into_owned();
-        match result {
-            Payload::Inline(bytes) => Ok(Inline::read(bytes)?.files.iter().map(name).collect()),
-            large => {
-                let result = self.package(job.job, large.clone())?;
-                match self.0.transfers.summary(&result, &[None, None], &self.sources(job), 0).await
-                {
-                    Ok(all) => Ok(all.files.iter().map(name).collect()),
-                    Err(error) => Err(self.why_unreadable(job, error).await),
-                }
-            }
+    /// Fails if saving these files in `dir` would change an input. An empty folder does so too.
+    async fn check_inputs(
+        &self,
+        job: &Job,
+        (result, filter): (&Payload, &Filter),
+        dir: &Path,
+    ) -> Result<()> {
+        if !self.0.input_folders.any_in(dir) {
+            return Ok(());
+        }
+        let result = self.package(job.job, result.clone())?;
+        match self.0.transfers.names((&result, filter), &self.sources(job)).await {
+            Ok(names) => self.0.input_folders.check(dir, &names),
+            Err(error) => Err(self.why_unreadable(job, error).await),
         }
     }
 

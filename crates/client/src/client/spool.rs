@@ -1,182 +1,200 @@
-//! Sealed inputs on this machine's disk: making them and deleting them.
+//! Which sealed inputs the home's requests need, and the deletion of the others.
 //!
-//! Each request has a folder with a file for each segment. Requests that share a segment share its
-//! file by a hard link, so none needs to know of another. A request with one blob has just a file.
+//! A segment's name follows from its contents, so requests that share one share its file. It goes
+//! once no saved request and no [claim](crate::transfers::spool) needs it.
 
-use super::store::Transaction;
+use super::{Client, Shared, State, store::Transaction};
 use crate::{
     Home, Result,
-    core::{Book, Draft, Entry, InputUse, SpoolId},
-    error::At,
-    transfers::packing::{self, Packed},
+    core::{Book, Draft, Entry, InputUse},
+    transfers::{
+        packing::{self, Packed},
+        spool::Claim,
+    },
 };
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    Address, BlobId, Hash, JobId, Rng,
-    blob::{Shape, runs},
-    job::Blob,
+    BlobId, Hash, JobId,
+    job::{Blob, Payload},
     limits::MAX_LIFETIME_MS,
 };
-use sealrun_storage::{folder::RealFolder, os};
-use sealrun_transfer::{
-    piece_file::{Access, PieceFile},
-    segment::Sealer,
-};
+use sealrun_storage::on_thread;
+use sealrun_transfer::segment::Sealer;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
-    io::ErrorKind,
-    ops::Range,
-    path::{Path, PathBuf},
-    time::Duration,
+    fs, mem,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
-/// The extension of a file that is locked while the spool of its name is being sealed.
-const SCRATCH: &str = "part";
+/// A tidying looks at every pending request, so it takes only one part in so many of the time.
+const TIDIES_ONE_IN: u32 = 10;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A request is dated by its worker's clock, and its files by the disk's.
+const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
-/// Sealed inputs, which are deleted unless a saved request claims them.
-pub struct Spool {
-    pub id: SpoolId,
-    /// `None` once it is claimed.
-    path: Option<PathBuf>,
-}
+impl Client {
+    /// Seals inputs that are too large for their request.
+    pub(super) async fn seal(
+        &self,
+        draft: &Draft,
+        inputs: Inputs,
+        claim: Arc<Claim>,
+    ) -> Result<Packed> {
+        self.expect_transfer();
+        let spool = self.0.spool.clone();
+        on_thread(move || spool.sweep_claims()).await;
+        self.tidy_spool().await?;
+        self.finish_deletions().await;
+        let sealer = Sealer::for_inputs(&self.home().identity(), draft.worker);
+        let packed = on_thread(move || packing::seal(&inputs, &sealer, &claim)).await?;
+        self.note_losses(draft, &packed.payload).await.map(|()| packed)
+    }
 
-impl Drop for Spool {
-    fn drop(&mut self) {
-        self.path.iter().for_each(|path| remove(path));
+    /// Lets the draft take over from requests with its key whose inputs can no longer be sent.
+    async fn note_losses(&self, draft: &Draft, sealed: &Payload) -> Result<()> {
+        let Some(key) = draft.key.clone() else { return Ok(()) };
+        let (worker, sealed) = (draft.worker, BTreeSet::from_iter(sealed.blob_ids()));
+        let awaited = self.look(move |transaction| {
+            transaction.recall_key(worker, &key)?;
+            let state = transaction.state();
+            let others = |(job, entry)| {
+                let blobs = needed_by(entry)?.blobs().into_iter();
+                Some((job, Vec::from_iter(blobs.filter(|it| !sealed.contains(&it.id)))))
+            };
+            Ok(Vec::from_iter(state.core.book().keyed(worker, &key).filter_map(others)))
+        });
+        let (mut lost, spool) = (awaited.await?, self.0.spool.clone());
+        let read = move || {
+            let is_lost = |blob: &Blob| matches!(spool.has_whole(blob), Ok(false));
+            lost.retain(|(_, blobs)| blobs.iter().any(is_lost));
+            lost
+        };
+        let lost = Vec::from_iter(on_thread(read).await.into_iter().map(|it| it.0));
+        self.with_jobs(lost.clone(), |state| {
+            lost.into_iter().for_each(|job| state.core.note_lost_inputs(job));
+        })
+        .await
+    }
+
+    /// Begins to delete the spent segments that nobody needs.
+    pub(super) async fn tidy_spool(&self) -> Result<()> {
+        let (spent, shared) = (self.0.spool.spent().clone(), self.0.clone());
+        if spent.is_empty() {
+            return Ok(());
+        }
+        // Most were deleted at their job's receipt, and are not worth a turn at the outbox.
+        let drop_absent = move || {
+            let absent = spent.into_iter().filter(|&id| !shared.home.spool(id).exists());
+            absent.for_each(|id| _ = shared.spool.spent().remove(&id));
+            shared.spool.spent().is_empty()
+        };
+        if on_thread(drop_absent).await {
+            return Ok(());
+        }
+        let shared = self.0.clone();
+        self.transact(move |transaction| {
+            shared.spool.sweep_claims();
+            let mut ids = mem::take(&mut *shared.spool.spent());
+            let state = transaction.state();
+            needed(state.core.book()).for_each(|id| _ = ids.remove(&id));
+            let deleting = state.deletions.clone().try_read_owned();
+            drop(state);
+            let (names, spool) = (shared.spool.set_aside(ids), shared.spool.clone());
+            let _inside = shared.runtime.enter();
+            drop(on_thread(move || {
+                spool.delete(&names);
+                drop(deleting);
+            }));
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn finish_deletions(&self) {
+        let deletions = self.state().deletions.clone();
+        drop(deletions.write().await);
     }
 }
 
-pub fn file_of(home: &Home, spool: SpoolId, blob: BlobId) -> PathBuf {
-    let path = home.spool(spool);
-    if spool.0 == blob { path } else { path.join(blob.to_string()) }
-}
-
-pub fn remove(path: &Path) {
-    let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
-}
-
-pub fn keep_claimed(transaction: &Transaction, jobs: &[JobId], mut spools: Vec<Spool>) {
-    let core = &transaction.state().core;
-    let claimed = BTreeSet::from_iter(jobs.iter().filter_map(|job| core.book().job(*job)?.spool()));
-    spools.iter_mut().filter(|it| claimed.contains(&it.id)).for_each(|it| it.path = None);
-}
-
-/// The inputs that requests with the draft's key or intent have yet to send.
-pub fn awaited(transaction: &mut Transaction, draft: &Draft) -> Result<Vec<(SpoolId, Blob)>> {
-    draft.tags().try_for_each(|tag| transaction.recall_tagged(tag))?;
-    let state = transaction.state();
-    let book = state.core.book();
-    let keyed = draft.key.iter().flat_map(|key| book.keyed(draft.worker, key));
-    let jobs = keyed.chain(draft.intent.into_iter().flat_map(|intent| book.tagged(intent)));
-    let inputs = jobs.filter_map(|(_, it)| it.spool().zip(it.inputs()));
-    let needed = inputs.filter(|(_, (_, fate))| *fate == InputUse::Needed);
-    Ok(needed
-        .flat_map(|(spool, (all, _))| all.blobs().into_iter().map(move |it| (spool, it)))
-        .collect())
-}
-
-/// Whether sealed inputs are gone or damaged. It reads them all, so the outbox should not be held.
-pub fn is_unusable(home: &Home, spool: SpoolId, blob: &Blob) -> bool {
-    let file = match PieceFile::open(&file_of(home, spool, blob.id), blob.id) {
-        Ok(file) => file,
-        Err(error) => return error.kind() == ErrorKind::NotFound,
-    };
-    let is_bad = |run: Range<u32>| {
-        !file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
-    };
-    runs(0..Shape { len: blob.len }.pieces()).any(is_bad)
-}
-
-/// Lets the draft take over from requests with its key whose inputs can no longer be sent.
-pub fn note_losses(
-    transaction: &mut Transaction,
-    draft: &Draft,
-    unusable: &[SpoolId],
-) -> Result<()> {
-    let Some(key) = &draft.key else { return Ok(()) };
-    transaction.recall_key(draft.worker, key)?;
-    let core = &mut transaction.state().core;
-    let is_lost = |(_, entry): &(JobId, &Entry)| match entry.inputs().zip(entry.spool()) {
-        Some(((_, InputUse::Needed), spool)) => unusable.contains(&spool),
-        _ => false,
-    };
-    let lost = Vec::from_iter(core.book().keyed(draft.worker, key).filter(is_lost).map(|it| it.0));
-    lost.into_iter().for_each(|job| core.note_lost_inputs(job));
-    Ok(())
-}
-
-pub fn pack(home: &Home, worker: Address, inputs: &Inputs) -> Result<(Packed, Option<Spool>)> {
-    if let Some(packed) = packing::inline(inputs)? {
-        return Ok((packed, None));
+impl Shared {
+    /// Deletes sealed inputs once their workers have no use for them.
+    pub(super) fn follow_inputs(self: &Arc<Self>, state: &mut State) {
+        for job in mem::take(&mut state.with_inputs) {
+            if let Some((inputs, InputUse::Done)) =
+                state.core.book().job(job).and_then(Entry::inputs)
+            {
+                self.spool.spent().extend(inputs.blob_ids());
+                state.damaged_spools.remove(&job);
+            }
+        }
+        if self.spool.spent().is_empty() || mem::replace(&mut state.is_tidying, true) {
+            return;
+        }
+        let (client, shared) = (Client(self.clone(), None), Arc::downgrade(self));
+        tokio::spawn(async move {
+            let began = Instant::now();
+            let tidied = client.tidy_spool().await;
+            drop(client);
+            let pause = tidied.map_or(LONGEST_PAUSE, |()| began.elapsed() * TIDIES_ONE_IN);
+            tokio::time::sleep(pause.min(LONGEST_PAUSE)).await;
+            if let Some(shared) = shared.upgrade() {
+                let mut state = shared.state();
+                state.is_tidying = false;
+                state.wake();
+            }
+        });
     }
-    let (dir, id) = (home.spool_dir(), SpoolId(BlobId(Rng::system().bytes())));
-    sealrun_storage::create_private_dir(&dir).at(&dir)?;
-    let (others, path) = (sweep_scratch(&dir), home.spool(id));
-    let scratch = path.with_extension(SCRATCH);
-    let _marker = Spool { id, path: Some(scratch.clone()) };
-    let lock = File::create_new(&scratch).at(&scratch)?;
-    // Where files cannot be locked, none is swept either.
-    let _ = os::try_lock(&lock);
-    lock.set_len(1).at(&scratch)?;
-    let spool = Spool { id, path: Some(path.clone()) };
-    fs::create_dir(&path).at(&path)?;
-    let sealer = Sealer::for_inputs(&home.identity(), worker);
-    let packed = packing::seal(inputs, &sealer, &*RealFolder::at(path), &others)?;
-    // If it stayed, the next sweep would delete the inputs of a saved request.
-    fs::remove_file(&scratch).at(&scratch)?;
-    sealrun_storage::sync_dir(&dir).at(&dir)?;
-    Ok((packed, Some(spool)))
-}
 
-/// Deletes what was being sealed when its process ended, and returns the spools that are complete.
-fn sweep_scratch(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
-    let (scratch, mut spools): (Vec<_>, Vec<_>) =
-        paths.partition(|it| it.extension().is_some_and(|end| end == SCRATCH));
-    spools.retain(|path| !scratch.contains(&path.with_extension(SCRATCH)));
-    // An empty file may not be locked yet.
-    for path in scratch.iter().filter(|path| path.metadata().is_ok_and(|file| file.len() > 0)) {
-        // File servers lock only what is open for writing. A spool's maker deletes it, and then unlocks it.
-        if let Ok(lock) = File::options().write(true).open(path)
-            && os::try_lock(&lock).is_ok()
-            && path.exists()
-        {
-            remove(&path.with_extension(""));
-            remove(path);
+    /// Finds inputs that their worker has no more use for, which a synchroniser may have brought back.
+    pub(super) fn find_returned_inputs(&self, transaction: &mut Transaction) {
+        let mut files = sealed_files(&self.home);
+        if !files.is_empty() {
+            needed(transaction.state().core.book()).for_each(|id| _ = files.remove(&id));
+        }
+        let recall = |id: &BlobId| transaction.recall_tagged(Hash::of(&id.0));
+        if files.is_empty() || files.keys().try_for_each(recall).is_err() {
+            return;
+        }
+        for (_, entry) in transaction.state().core.book().jobs() {
+            let Some((inputs, _)) = entry.inputs() else { continue };
+            // A segment that was sealed again since then is for a request that is yet to arrive.
+            let made = Duration::from_millis(entry.made_ms.unwrap_or_default()) + CLOCK_SLACK;
+            let is_own = |id: &BlobId| {
+                files.get(id).is_some_and(|&at| inputs.blob().is_some() || at <= made)
+            };
+            self.spool.spent().extend(inputs.blob_ids().into_iter().filter(is_own));
         }
     }
-    spools
-}
 
-/// Deletes inputs that their worker has no more use for, which a synchroniser may have brought back.
-pub fn sweep_done(home: &Home, transaction: &mut Transaction) {
-    let files = fs::read_dir(home.spool_dir()).into_iter().flatten().flatten();
-    let files = Vec::from_iter(files.filter_map(|it| it.file_name().to_str()?.parse().ok()));
-    let recall = |blob: &BlobId| transaction.recall_tagged(Hash::of(&blob.0));
-    if files.is_empty() || files.iter().try_for_each(recall).is_err() {
-        return;
-    }
-    let mut is_done = BTreeMap::new();
-    for (_, entry) in transaction.state().core.book().jobs() {
-        let Some((spool, (_, fate))) = entry.spool().zip(entry.inputs()) else { continue };
-        *is_done.entry(spool.0).or_insert(true) &= fate == InputUse::Done;
-    }
-    for blob in files.into_iter().filter(|blob| is_done.get(blob) == Some(&true)) {
-        remove(&home.spool(SpoolId(blob)));
+    /// Finds inputs that were left by a crash, once no request that is yet to arrive can want them.
+    pub(super) fn find_old_inputs(&self) {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_old = |at: Duration| at + Duration::from_millis(2 * MAX_LIFETIME_MS) < now;
+        let old = sealed_files(&self.home).into_iter().filter(|it| is_old(it.1));
+        self.spool.spent().extend(old.map(|it| it.0));
     }
 }
 
-/// Deletes inputs that were left by a crash, once no request can still want them.
-pub fn sweep(home: &Home, book: &Book) {
-    let is_needed = |entry: &&Entry| matches!(entry.inputs(), Some((_, InputUse::Needed)));
-    let needed = book.jobs().into_iter().map(|(_, entry)| entry).filter(is_needed);
-    let needed = BTreeSet::from_iter(needed.filter_map(|entry| Some(home.spool(entry.spool()?))));
-    let too_old = Duration::from_millis(2 * MAX_LIFETIME_MS);
-    for file in fs::read_dir(home.spool_dir()).into_iter().flatten().flatten() {
-        let age = file.metadata().and_then(|facts| facts.modified()).map(|at| at.elapsed());
-        if matches!(age, Ok(Ok(age)) if age > too_old) && !needed.contains(&file.path()) {
-            remove(&file.path());
-        }
-    }
+/// The jobs are saved, so the book now speaks for their inputs.
+pub fn settle(claim: &Claim, book: &Book, jobs: &[JobId]) {
+    let inputs = jobs.iter().filter_map(|&job| needed_by(book.job(job)?));
+    claim.settle(inputs.flat_map(Payload::blob_ids));
+}
+
+fn needed_by(entry: &Entry) -> Option<&Payload> {
+    entry.inputs().filter(|it| it.1 == InputUse::Needed).map(|it| it.0)
+}
+
+fn needed(book: &Book) -> impl Iterator<Item = BlobId> {
+    book.jobs().into_iter().filter_map(|(_, entry)| needed_by(entry)).flat_map(Payload::blob_ids)
+}
+
+/// Each with when it was written, since 1970.
+fn sealed_files(home: &Home) -> BTreeMap<BlobId, Duration> {
+    let describe = |file: fs::DirEntry| {
+        let id = file.file_name().to_str()?.parse().ok()?;
+        Some((id, file.metadata().ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok()?))
+    };
+    fs::read_dir(home.spool_dir()).into_iter().flatten().flatten().filter_map(describe).collect()
 }

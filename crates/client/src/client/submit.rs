@@ -4,18 +4,21 @@ use super::{
     Client,
     deadline::Decision,
     sources::{FileUrl, Urls, waves},
-    spool::{self, Spool},
+    spool,
     store::Transaction,
 };
 use crate::{
     Error, Result,
     core::{Draft, Spread},
-    transfers::packing::Packed,
+    transfers::{
+        packing::{self, Packed},
+        spool::Claim,
+    },
 };
 use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_archive::Inputs;
 use sealrun_protocol::{
-    Address, Hash, JobId,
+    Address, Hash, JobId, Rng,
     job::{Action, Params},
     limits::{MAX_INLINE_BYTES, MAX_SIGNED_BATCH},
     param,
@@ -26,6 +29,7 @@ use sealrun_storage::on_thread;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 use tokio::sync::oneshot;
@@ -97,7 +101,7 @@ pub(super) struct Outline {
 /// One call's jobs, which are saved all or none.
 pub(super) struct Submission {
     drafts: Vec<Draft>,
-    spools: Vec<Spool>,
+    claim: Arc<Claim>,
     /// Any caller's turn at the outbox may save it, unless its own caller has given up first.
     decision: Decision,
     reply: oneshot::Sender<Result<Vec<JobId>>>,
@@ -178,24 +182,25 @@ impl Client {
         specs: Vec<Spec>,
         workers: &BTreeMap<String, Address>,
     ) -> Result<Vec<JobId>> {
-        let (mut drafts, mut spools) = (Vec::with_capacity(specs.len()), Vec::new());
+        let mut drafts = Vec::with_capacity(specs.len());
+        let claim = Arc::new(self.0.spool.claim(&mut Rng::system()));
         let mut replaced = self.choose_replaced(&specs, workers).await?;
-        let draft = |spec: Spec| self.draft(workers[&spec.worker], spec);
+        let draft = |spec: Spec| self.draft(workers[&spec.worker], spec, &claim);
         let mut drafted = stream::iter(specs).map(draft).buffered(DRAFTS_AT_ONCE);
         while let Some(next) = drafted.next().await {
-            let (mut draft, spool) = next.map_err(Error::at_index(drafts.len()))?;
+            let mut draft = next.map_err(Error::at_index(drafts.len()))?;
             if let Some(choice) = replaced.remove(&drafts.len()) {
                 draft.replaces = self.replaced_by(&draft, choice).await?;
             }
             let own = draft.worker;
             self.state().core.authorise(&mut draft, |lender| lender != own);
             drafts.push(draft);
-            spools.extend(spool);
         }
+        drop(drafted);
         self.note_returns(&mut drafts).await?;
         self.clear_moves(&drafts, true).await?;
         let keyed = Vec::from_iter(drafts.iter().map(|draft| draft.key.is_some()));
-        let jobs = self.save_drafts(drafts, spools).await?;
+        let jobs = self.save_drafts(drafts, claim).await?;
         self.release_repeats(jobs.iter().zip(keyed).filter_map(|(job, is)| is.then_some(*job)))
             .await;
         Ok(jobs)
@@ -217,11 +222,11 @@ impl Client {
         }
     }
 
-    async fn save_drafts(&self, drafts: Vec<Draft>, spools: Vec<Spool>) -> Result<Vec<JobId>> {
+    async fn save_drafts(&self, drafts: Vec<Draft>, claim: Arc<Claim>) -> Result<Vec<JobId>> {
         self.link();
         let (reply, mut saved) = oneshot::channel();
         let decision = Decision::default();
-        let submission = Submission { drafts, spools, decision: decision.clone(), reply };
+        let submission = Submission { drafts, claim, decision: decision.clone(), reply };
         self.state().submissions.push_back(submission);
         // Whoever gets the outbox first saves the others' submissions too, under one sync.
         loop {
@@ -315,7 +320,7 @@ impl Client {
         Ok(())
     }
 
-    async fn draft(&self, worker: Address, spec: Spec) -> Result<(Draft, Option<Spool>)> {
+    async fn draft(&self, worker: Address, spec: Spec, claim: &Arc<Claim>) -> Result<Draft> {
         let expected = spec.contents;
         let is_listed = self.state().core.lists(worker, &spec.task);
         if let Some(key) = spec.key.as_ref().filter(|_| !is_listed) {
@@ -324,16 +329,20 @@ impl Client {
         }
         let Outline { mut draft, files, urls, out } = self.outline(worker, spec)?;
         draft.sources = self.named_sources((worker, draft.key.as_deref()), urls).await?;
-        let (mut contents, mut spool) = ([Hash::default(); 2], None);
+        let mut contents = [Hash::default(); 2];
         if let Some(first) = files.values().next().cloned() {
-            let (inputs, bytes) = self.scan(files, out).await?;
-            let (Packed { payload, plain }, sealed) = self.pack(&draft, inputs, bytes).await?;
-            draft.spool = sealed.as_ref().map(|spool| spool.id);
+            let (inputs, _) = self.scan(files, out).await?;
+            let Packed { payload, plain } =
+                match on_thread(|| (packing::inline(&inputs), inputs)).await {
+                    (Ok(None), inputs) => self.seal(&draft, inputs, claim.clone()).await?,
+                    (Ok(Some(packed)), _) => packed,
+                    (Err(error), _) => return Err(error.into()),
+                };
             contents = plain.unwrap_or([payload.content(); 2]);
             if expected.is_some_and(|it| it != contents[0]) {
                 return Err(sealrun_archive::Error::Changed(first).into());
             }
-            (draft.inputs, draft.plain_inputs, spool) = (Some(payload), plain, sealed);
+            (draft.inputs, draft.plain_inputs) = (Some(payload), plain);
         }
         if let Some(name) = draft.intent {
             let intent =
@@ -344,27 +353,7 @@ impl Client {
         if let Some(intent) = draft.intent {
             draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
         }
-        Ok((draft, spool))
-    }
-
-    async fn pack(
-        &self,
-        draft: &Draft,
-        inputs: Inputs,
-        bytes: u64,
-    ) -> Result<(Packed, Option<Spool>)> {
-        if bytes > MAX_INLINE_BYTES as u64 {
-            self.expect_transfer();
-            let (home, own) = (self.home().clone(), draft.clone());
-            let awaited = self.look(move |transaction| spool::awaited(transaction, &own)).await?;
-            let unusable =
-                awaited.into_iter().filter(move |(id, blob)| spool::is_unusable(&home, *id, blob));
-            let (lost, own) =
-                (on_thread(|| Vec::from_iter(unusable.map(|it| it.0))).await, draft.clone());
-            self.transact(move |transaction| spool::note_losses(transaction, &own, &lost)).await?;
-        }
-        let (home, worker) = (self.home().clone(), draft.worker);
-        on_thread(move || spool::pack(&home, worker, &inputs)).await
+        Ok(draft)
     }
 
     pub(super) fn outline(&self, worker: Address, spec: Spec) -> Result<Outline> {
@@ -500,12 +489,13 @@ fn save_waiting(transaction: &mut Transaction) -> Result<()> {
     let all = || group.iter().flat_map(|each| each.drafts.clone()).collect();
     let together = (group.len() > 1).then(|| transaction.save(all()));
     let mut together = together.and_then(Result::ok).map(Vec::into_iter);
-    for Submission { drafts, spools, reply, .. } in group {
+    for Submission { drafts, claim, reply, .. } in group {
         let jobs = match &mut together {
             Some(jobs) => Ok(jobs.take(drafts.len()).collect()),
             None => transaction.save(drafts),
         };
-        spool::keep_claimed(transaction, jobs.as_deref().unwrap_or_default(), spools);
+        spool::settle(&claim, transaction.state().core.book(), jobs.as_deref().unwrap_or_default());
+        drop(claim);
         let _ = reply.send(jobs);
     }
     Ok(())

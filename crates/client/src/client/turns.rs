@@ -3,7 +3,6 @@
 use super::{
     Client, Shared, State,
     deadline::{Decision, unless_locked_out},
-    spool,
     store::{Process, Store, Transaction, is_whole},
 };
 use crate::{Error, Result};
@@ -46,10 +45,9 @@ impl Client {
                 }
                 let value = work(&mut transaction);
                 if transaction.is_in_new_segment() {
-                    spool::sweep_done(&shared.home, &mut transaction);
+                    shared.find_returned_inputs(&mut transaction);
                 }
-                if let Err(error) = transaction.roll_if_due(|book| spool::sweep(&shared.home, book))
-                {
+                if let Err(error) = transaction.roll_if_due(|_| shared.find_old_inputs()) {
                     tracing::warn!(%error, "cannot tidy the outbox");
                 }
                 shared.state().wake();

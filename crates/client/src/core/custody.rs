@@ -5,8 +5,8 @@
 
 use super::{Core, Entry, Fact, MAX_HELD_BYTES, Record};
 use sealrun_protocol::{
-    BlobId, Hash, JobId,
-    job::{Payload, Request, Verdict},
+    Hash, JobId,
+    job::{Payload, Verdict},
 };
 
 /// How the user was given a job's whole result.
@@ -16,20 +16,6 @@ pub enum Handed {
     Shown,
     /// In regular files, which are synced with their folders.
     Saved,
-}
-
-/// Where a home keeps one request's sealed inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SpoolId(pub BlobId);
-
-impl SpoolId {
-    /// Several requests may have the same tree, so its spool goes by the nonce.
-    pub fn of(request: &Request) -> Option<Self> {
-        Some(Self(match request.inputs.as_ref().filter(|it| !it.is_inline())? {
-            Payload::Blob(blob) => blob.id,
-            _ => BlobId(request.nonce),
-        }))
-    }
 }
 
 /// What a request's sealed inputs are still good for.
@@ -72,10 +58,6 @@ impl Entry {
         let inputs = self.request.as_ref()?.0.inputs.as_ref().filter(|it| !it.is_inline())?;
         let is_needed = self.is_open() && self.receipt.is_none();
         Some((inputs, if is_needed { InputUse::Needed } else { InputUse::Done }))
-    }
-
-    pub fn spool(&self) -> Option<SpoolId> {
-        SpoolId::of(&self.request.as_ref()?.0)
     }
 
     fn has_ended(&self) -> bool {

@@ -53,7 +53,7 @@ pub use announced::Announced;
 pub use book::{Book, Pinned};
 pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
-pub use custody::{Handed, InputUse, SpoolId};
+pub use custody::{Handed, InputUse};
 pub use entry::{Delay, Entry, Hint, Said};
 pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use inquiry::Inquiry;

@@ -26,12 +26,8 @@ pub struct Draft {
     pub files: Vec<String>,
     pub key: Option<String>,
     pub inputs: Option<Payload>,
-    /// Those are an earlier request's, and are deleted with it. So the draft can only be a repeat.
-    pub borrows_inputs: bool,
     /// See [`Request::plain_inputs`].
     pub plain_inputs: Option<[Hash; 2]>,
-    /// Where the tree of its inputs is sealed. It must be random, since it becomes the nonce.
-    pub spool: Option<super::SpoolId>,
     pub sources: Option<Vec<Source>>,
     pub readers: Option<Vec<Reader>>,
     pub priority: crate::Priority,
@@ -126,8 +122,6 @@ pub enum PlanError {
     Readers { job: JobId, why: String },
     #[error("the worker would refuse it, as it last described the task: {0}")]
     Misfit(String),
-    #[error("the pending request that it repeats has just been answered; submit it once more")]
-    JustAnswered,
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
     #[error(
@@ -154,7 +148,7 @@ impl PlanError {
         match self {
             Self::NoCard | Self::ClockStepped | Self::Unanswered(_) => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
-            Self::AlreadyOpen(_) | Self::JustAnswered => "already_open",
+            Self::AlreadyOpen(_) => "already_open",
             Self::Cancelling(_) => "withdrawn",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
@@ -184,8 +178,6 @@ impl Draft {
             key,
             inputs,
             plain_inputs,
-            borrows_inputs: false,
-            spool: None,
             sources: None,
             replaces: None,
             readers,
@@ -230,7 +222,7 @@ impl Core {
         let mut unsaved = Vec::new();
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
-            let Draft { again, intent, leave, borrows_inputs, wants_files, .. } = draft;
+            let Draft { again, intent, leave, wants_files, .. } = draft;
             let lifetime_ms = draft.lifetime_ms.or(leave.then_some(MAX_LIFETIME_MS));
             let leave_ms = lifetime_ms.filter(|_| leave).map(|ms| ms.min(MAX_LIFETIME_MS));
             let possible = (!again).then(|| self.possible_consumer(&draft, &spread)).flatten();
@@ -290,9 +282,6 @@ impl Core {
                 }
                 jobs.push(job);
                 continue;
-            }
-            if borrows_inputs {
-                return Err(fail(PlanError::JustAnswered));
             }
             let shortest = name.is_none().then(|| self.book.shortest_tag(&request, work)).flatten();
             let shortest = shortest.filter(|tag| *tag != work);
@@ -550,8 +539,7 @@ impl Core {
         if names.peek().is_none() || names.any(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
             return Err(PlanError::Name);
         }
-        let (user, nonce) =
-            (self.identity.address(), draft.spool.map_or_else(|| self.rng.bytes(), |it| it.0.0));
+        let (user, nonce) = (self.identity.address(), self.rng.bytes());
         let (epoch, grant, deadline_ms) = Default::default();
         Ok(Request {
             user,

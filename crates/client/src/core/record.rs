@@ -1,6 +1,5 @@
 //! What a client saves. Applying a record twice, or late, changes nothing.
 
-use super::SpoolId;
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{
     Address, Hash, JobId, PublicKeys,
@@ -172,7 +171,8 @@ impl Record {
                 if let Ok(request) = codec::decode::<Request>(&signed.body) {
                     let Request { worker, key, .. } = &request;
                     tags.extend(key.iter().flat_map(|key| filing_tags(*worker, key)));
-                    tags.extend(SpoolId::of(&request).map(|spool| Hash::of(&spool.0.0)));
+                    let sealed = request.inputs.iter().flat_map(|inputs| inputs.blob_ids());
+                    tags.extend(sealed.map(|blob| Hash::of(&blob.0)));
                 }
                 tags.extend(intent);
             }

@@ -1,6 +1,5 @@
 //! Stores large inputs on a quorum of a worker's mirrors, as that worker would store a result.
 
-use super::SpoolId;
 use sealrun_protocol::{
     Address, BlobId, Envelope, JobId, PublicKeys,
     blob::Shape,
@@ -41,8 +40,7 @@ pub struct Sender {
 
 struct Sending {
     blob: Blob,
-    /// Each of them has it in its own spool.
-    jobs: Vec<(JobId, SpoolId)>,
+    jobs: Vec<JobId>,
     /// It never falls, although mirrors say nothing more of a blob once its worker has it.
     done_bytes: u64,
     stage: Stage,
@@ -65,9 +63,9 @@ pub struct News {
 }
 
 /// Finds a sealed blob of a job.
-pub trait OpenSpool: Fn(JobId, SpoolId, &Blob) -> Arc<dyn ReadPieces> {}
+pub trait OpenSpool: Fn(JobId, &Blob) -> Arc<dyn ReadPieces> {}
 
-impl<F: Fn(JobId, SpoolId, &Blob) -> Arc<dyn ReadPieces>> OpenSpool for F {}
+impl<F: Fn(JobId, &Blob) -> Arc<dyn ReadPieces>> OpenSpool for F {}
 
 impl Sender {
     /// The sessions say under whose name the mirrors are to store the blobs.
@@ -88,7 +86,7 @@ impl Sender {
     }
 
     /// From now on the job needs just these blobs stored. A repeat has the mirrors asked afresh.
-    pub fn set(&mut self, job: JobId, spool: SpoolId, blobs: Vec<Blob>, now: Duration) {
+    pub fn set(&mut self, job: JobId, blobs: Vec<Blob>, now: Duration) {
         let count = |blob: &Blob| Shape { len: blob.len }.pieces();
         let is_small = blobs.iter().map(count).sum::<u32>() <= RESUMED_PIECES;
         let ids = BTreeSet::from_iter(blobs.iter().map(|blob| blob.id));
@@ -100,7 +98,7 @@ impl Sender {
         for (at, blob) in blobs.into_iter().enumerate() {
             let (id, worker) = (blob.id, self.sessions.supplies);
             if let Some(sending) = self.blobs.get_mut(&id) {
-                sending.jobs.extend((!before.contains(&id)).then_some((job, spool)));
+                sending.jobs.extend((!before.contains(&id)).then_some(job));
                 if at < SURVEYED {
                     sending.stage = Stage::Unknown;
                     self.replicator.survey(id, now);
@@ -115,7 +113,7 @@ impl Sender {
             if let Some(worker) = worker.filter(|_| is_small) {
                 self.replicator.pushes.add(id, Route::bulk(worker), now);
             }
-            let jobs = vec![(job, spool)];
+            let jobs = vec![job];
             self.blobs.insert(id, Sending { blob, jobs, done_bytes: 0, stage: Stage::Unknown });
         }
         self.jobs.extend((!ids.is_empty()).then_some((job, ids)));
@@ -176,7 +174,7 @@ impl Sender {
         let step = self.is_uploading().then(|| self.replicator.poll_step(now))??;
         let find = |id| {
             let Sending { blob, jobs, .. } = self.blobs.get(&id)?;
-            jobs.last().map(|&(job, spool)| open(job, spool, blob))
+            jobs.last().map(|&job| open(job, blob))
         };
         Some(Outgoing::new(step, find, self.sessions.clone()))
     }
@@ -195,7 +193,7 @@ impl Sender {
             blob.len.min((copied / quorum::size(self.members.0.len())) as u64 * PIECE_BYTES as u64);
         if bytes > *done_bytes {
             *done_bytes = bytes;
-            news.jobs.extend(jobs.iter().map(|it| it.0));
+            news.jobs.extend(jobs.iter());
         }
         let new = if status.kept {
             Stage::Kept
@@ -211,7 +209,7 @@ impl Sender {
 
     fn leave(&mut self, job: JobId, id: BlobId) {
         let jobs = &mut self.blobs.get_mut(&id).expect("a job needs it").jobs;
-        jobs.retain(|it| it.0 != job);
+        jobs.retain(|&it| it != job);
         if jobs.is_empty() {
             self.blobs.remove(&id);
             self.replicator.untrack(id);

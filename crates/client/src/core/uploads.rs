@@ -108,8 +108,8 @@ impl Core {
             return None;
         }
         let blobs = (0..).zip(inputs.blobs()).filter(|(at, _)| indexes.binary_search(at).is_ok());
-        let (spool, blobs) = (entry.spool()?, blobs.map(|(_, blob)| blob).collect());
-        self.sender_to(worker)?.set(job, spool, blobs, now.tick);
+        let blobs = blobs.map(|(_, blob)| blob).collect();
+        self.sender_to(worker)?.set(job, blobs, now.tick);
         self.events.push_back(Event::Changed(job));
         Some(())
     }

@@ -4,7 +4,7 @@
 //! pieces as it takes those from the network, so nothing here is trusted.
 
 use futures_util::{StreamExt, stream};
-use sealrun_archive::{At, Error};
+use sealrun_archive::{At, EARLY_PREFIX, Error};
 use sealrun_protocol::{JobId, blob::runs, job::Blob};
 use sealrun_storage::{
     folder::{Folder, RealFolder},
@@ -49,7 +49,7 @@ struct Held {
 
 impl Early {
     pub fn new(dir: &Path, job: JobId, is_over: Arc<IsOver>) -> Self {
-        Self { folder: RealFolder::at(dir.join(format!(".sealrun-early-{job:.32}"))), is_over }
+        Self { folder: RealFolder::at(dir.join(format!("{EARLY_PREFIX}{job:.32}"))), is_over }
     }
 
     /// Pulls what the folder lacks of the blobs. `progress` gets each number of bytes that it gains,

@@ -5,6 +5,7 @@ mod download;
 mod early;
 pub mod packing;
 mod reader;
+pub mod spool;
 
 pub use crate::last_lines::Start;
 
@@ -226,6 +227,20 @@ impl Transfers {
         let manifest = Arc::into_inner(reader.listing.manifest).expect("nothing has shared it");
         let [stdout, stderr] = streams;
         Ok(Summary { stdout, stderr, stdout_len, stderr_len, files: manifest.into_files() })
+    }
+
+    /// The paths of the files, folders and links that a download with this filter would save.
+    pub async fn names(
+        &self,
+        (result, filter): (&Arc<Package>, &Filter),
+        from: &Sources,
+    ) -> Result<Vec<String>, Error> {
+        let _permit = reserve_reader(result.payload.size()).await;
+        let reader =
+            Reader::open(self.fetch(&result.sequence, from), result, &Filter::Names).await?;
+        let selection = filter.select(&reader.listing.manifest)?;
+        let paths = selection.manifest.files().iter().map(|it| String::from_utf8_lossy(&it.path));
+        Ok(paths.map(String::from).collect())
     }
 
     /// Passes on both streams, however long, with the offset of each part, and without fetching the

@@ -1,25 +1,22 @@
 //! Turns inputs into a payload: inline if they are small, and otherwise a tree of sealed segments.
 
-use super::cuts;
+use super::{cuts, spool::Claim};
 use sealrun_archive::{At, Error, Inputs, Keep, Layout, hash_chunk};
 use sealrun_protocol::{
     Hash, Secret,
-    blob::{Shape, id_of, runs},
+    blob::{Shape, id_of},
     job::{Blob, Payload},
     limits::CHUNK_BYTES,
 };
-use sealrun_storage::folder::Folder;
 use sealrun_transfer::{
     pack,
-    piece_file::{Access, PieceFile},
+    piece_file::Access,
     pieces::Piece,
     segment::{Sealed, Sealer},
 };
-use std::{collections::HashMap, ops::Range, path::PathBuf};
+use std::{collections::HashMap, ops::Range};
 
 const THREADS: u32 = 4;
-/// The other spools in which each segment is looked for.
-const SEARCHED_SPOOLS: usize = 8;
 
 pub struct Packed {
     pub payload: Payload,
@@ -41,14 +38,8 @@ pub fn inline(inputs: &Inputs) -> Result<Option<Packed>, Error> {
     inputs.check_unchanged().map(|()| Some(Packed { payload, plain }))
 }
 
-/// Syncs a file for each segment in `spool`, which the caller deletes, also after an error. A
-/// segment that one of the `other_spools` has is not sealed again. Blocks.
-pub fn seal(
-    inputs: &Inputs,
-    sealer: &Sealer,
-    spool: &dyn Folder,
-    other_spools: &[PathBuf],
-) -> Result<Packed, Error> {
+/// Claims each segment, and syncs a file for each that the spool lacks. Blocks.
+pub fn seal(inputs: &Inputs, sealer: &Sealer, claim: &Claim) -> Result<Packed, Error> {
     let layout = inputs.layout(Keep::All)?;
     let spans = Vec::from_iter(layout.manifest.chunks());
     let threads = THREADS.min(Shape { len: layout.manifest.len() }.chunks());
@@ -67,26 +58,23 @@ pub fn seal(
     let draft = sealer.draft(0, &layout.manifest, &hashes, &Vec::from_iter(&tables))?;
     let starts: HashMap<_, _> = hashes.iter().zip(spans.iter().map(|span| span.start)).collect();
     let tables: HashMap<_, _> = tables.iter().map(|table| (table.segment, table)).collect();
+    claim.add(draft.tree.blobs().map(|blob| blob.id).collect())?;
+    let spool = claim.folder();
     // Each gives the number of chunks that it has read for a second time.
     let reread = pack::each(draft.tree.segments.len(), threads, |at| {
         let segment = draft.tree.segments[at];
-        let blob = sealer.blob(segment);
-        if link(&blob, spool, other_spools)? {
-            return Ok(0);
-        }
-        let file = PieceFile::new(spool.create(&blob.id.to_string()).at(spool.path())?, blob.id);
-        let store = |pieces: &[Piece]| file.write(pieces, Access::Direct).at(spool.path());
-        if let Some(table) = tables.get(&segment) {
+        let table = tables.get(&segment);
+        let is_new = claim.provide(&sealer.blob(segment), |file| {
+            let store = |pieces: &[Piece]| file.write(pieces, Access::Direct).at(spool.path());
+            let Some(table) = table else { return draft.seal_pages(store) };
             let start = |chunk: usize| starts[&table.chunks[chunk].0];
             let read = |chunk, bytes: &mut [u8]| layout.read_at(bytes, start(chunk));
-            if let Sealed::Changed(chunk) = sealer.seal(table, read, store)? {
-                return Err(Error::Changed(layout.source_at(start(chunk))));
+            match sealer.seal(table, read, store)? {
+                Sealed::Changed(chunk) => Err(Error::Changed(layout.source_at(start(chunk)))),
+                Sealed::Whole => Ok(()),
             }
-        } else {
-            draft.seal_pages(store)?;
-        }
-        file.file.sync().at(spool.path())?;
-        Ok(tables.get(&segment).map_or(0, |table| table.chunks.len()))
+        })?;
+        Ok(table.filter(|_| is_new).map_or(0, |table| table.chunks.len()))
     })?;
     spool.sync_names().at(spool.path())?;
     if let Some(path) = inputs.unsettled()
@@ -108,22 +96,6 @@ pub fn contents(inputs: &Inputs) -> Result<[Hash; 2], Error> {
     drop(layout);
     let contents = [content(&inputs.layout(Keep::Nothing)?, &known)?, with_bits];
     inputs.check_unchanged().map(|()| contents)
-}
-
-/// Returns whether another spool had an intact copy, which this one now shares.
-fn link(blob: &Blob, spool: &dyn Folder, other_spools: &[PathBuf]) -> Result<bool, Error> {
-    let name = blob.id.to_string();
-    let mut others = other_spools.iter().take(SEARCHED_SPOOLS);
-    if !others.any(|other| spool.link(&other.join(&name), &name).is_ok()) {
-        return Ok(false);
-    }
-    let is_intact = spool.open(&name).is_ok_and(|file| {
-        let file = PieceFile::new(file, blob.id);
-        runs(0..Shape { len: blob.len }.pieces()).all(|run| {
-            file.read(run.clone(), Access::Direct).is_ok_and(|found| found.len() == run.len())
-        })
-    });
-    if is_intact { Ok(true) } else { spool.remove(&name).at(spool.path()).map(|()| false) }
 }
 
 fn hash_span(layout: &Layout, span: &Range<u64>) -> Result<Hash, Error> {

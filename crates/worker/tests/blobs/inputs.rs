@@ -3,7 +3,7 @@
 use crate::world::{INPUTS, JOB, MIB, World, noise, until, user};
 use bytes::Bytes;
 use sealrun_archive::{Inputs, Keep};
-use sealrun_client::core::{Sender, SpoolId};
+use sealrun_client::core::Sender;
 use sealrun_protocol::{
     Secret,
     blob::{Shape, id_of},
@@ -45,11 +45,11 @@ async fn upload(world: &mut World, blob: &Blob) -> Task {
     let mut sender = Sender::new(sessions);
     let keys = world.mirrors.iter().map(|it| it.identity.public().clone()).collect();
     sender.set_members((0..3).map(|at| world.mirror(at)).collect(), keys, now());
-    sender.set(JOB, SpoolId(blob.id), vec![blob.clone()], now());
+    sender.set(JOB, vec![blob.clone()], now());
     let stored = Arc::new(Stored::borrowed(world.path("spool"), blob.id));
     Task::spawn(async move {
         loop {
-            while let Some(step) = sender.poll(|_, _, _: &Blob| stored.clone() as _, now()) {
+            while let Some(step) = sender.poll(|_, _: &Blob| stored.clone() as _, now()) {
                 step.read().into_iter().for_each(|it| _ = link.send(it.seal()));
             }
             tokio::select! {

@@ -40,7 +40,7 @@ pub fn poll_bulk(
     report: &mut Report,
     now: Now,
 ) -> Option<Vec<LinkCommand>> {
-    let open = |_, _, blob: &Blob| {
+    let open = |_, blob: &Blob| {
         let real = files.and_then(|it| it.spools.get(&blob.id)).cloned();
         real.unwrap_or_else(|| Arc::new(Spool(blob.clone())))
     };

@@ -485,7 +485,7 @@ impl Core {
                     Sender::new(sessions).into()
                 });
                 members.tell(inputs, now.tick);
-                inputs.set(job, entry.spool()?, entry.inputs()?.0.blobs(), now.tick);
+                inputs.set(job, entry.inputs()?.0.blobs(), now.tick);
                 uploads.sender.iter_mut().for_each(|sender| sender.stop(job));
                 return Some(());
             }

@@ -14,10 +14,13 @@ use crate::{
 use sealrun_archive::Inputs;
 use sealrun_client::{
     core::Draft,
-    transfers::packing::{self, Packed},
+    transfers::{
+        packing::{self, Packed},
+        spool::Spool,
+    },
 };
 use sealrun_protocol::{
-    JobId,
+    JobId, Rng,
     message::{ClientMessage, Stream},
 };
 use sealrun_transfer::{segment::Sealer, stored::Stored};
@@ -76,7 +79,8 @@ impl Story {
         let client = &self.world.clients[0];
         let sealer = Sealer::for_inputs(&client.user, self.world.worker.address());
         let spool = client.disk.folder("spool");
-        let packed = packing::seal(inputs, &sealer, &*spool, &[])?;
+        let claim = Spool::new(spool.clone()).claim(&mut Rng::seeded(0));
+        let packed = packing::seal(inputs, &sealer, &claim)?;
         for id in packed.payload.blob_ids() {
             self.files().spools.insert(id, Stored::in_folder(spool.clone(), id, |_| {}));
         }
