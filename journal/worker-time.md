@@ -38,7 +38,7 @@ runs, is off, is suspended or is paused. Over four units of time it has 21.6 mil
 - one wrong clock never puts worker time ahead, if the two began alike and the owner has not confirmed it;
 - nothing waits once the clocks agree, or the owner has confirmed the time.
 
-Each of ten simpler rules breaks a promise within seven steps. These were the tempting ones:
+Each of eleven simpler rules breaks a promise within eight steps. These were the tempting ones:
 
 | Simpler rule | What goes wrong |
 |---|---|
@@ -46,6 +46,7 @@ Each of ten simpler rules breaks a promise within seven steps. These were the te
 | Forgive any step that makes the clocks agree | A fast clock that stood still looks just like slow mirrors that were put right. |
 | Count every such step | Each boot with a flat battery puts worker time ahead. So a step is forgiven as far as that clock was *seen* to go back. |
 | Let the owner say which clock is right | A mistake runs expired requests. So `confirm-time` always takes the later time. |
+| Forgive the correction that follows `confirm-time` | A fast clock is confirmed, and its machine is then paused. The mirrors' step looks like their correction, and an expired request runs. So that time counts twice. |
 | Date cards as soon as the machine wakes | They lack the night, and their requests are born expired. So calls wait for the mirrors' next answer. |
 
 The model passed at its first run, and the code did not. A story that steps one side's clocks at random found that a start which ended a small

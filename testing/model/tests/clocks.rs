@@ -38,6 +38,8 @@ enum Flaw {
     AwaitUnseenCorrections,
     /// The owner's word is taken to mean that this machine's clock is right.
     ConfirmOwnClock,
+    /// The clock that lacked the confirmed time counts as set back, so that its correction is forgiven.
+    ConfirmSetsBack,
     /// A job starts although the replies that commit it show that it came late.
     NoHold,
     /// A card is dated before the mirrors have been heard after a step.
@@ -229,6 +231,11 @@ impl World {
                 self.count(self.by_own());
                 self.mirrors.lead = self.lower - self.heard;
             }
+            Step::Confirm if rules.has(Flaw::ConfirmSetsBack) => {
+                (self.was_confirmed, self.lower) = (true, self.upper(rules));
+                self.own.keep_up(self.read, self.lower);
+                self.mirrors.keep_up(self.heard, self.lower);
+            }
             Step::Confirm => {
                 self.was_confirmed = true;
                 self.count(self.upper(rules));
@@ -346,6 +353,7 @@ fn each_simpler_rule_breaks_one() {
         (ForgiveNothing, NEVER_AHEAD),
         (AwaitUnseenCorrections, NO_STALL),
         (ConfirmOwnClock, NEVER_LATE),
+        (ConfirmSetsBack, NEVER_LATE),
         (NoHold, NEVER_LATE),
         (HastyCard, TRUE_CARDS),
     ] {
