@@ -62,6 +62,9 @@ pub struct Past {
     /// That one was made under [`Rule::After`].
     #[n(2)]
     pub is_rerun: bool,
+    /// How many jobs it has had before the newest, in any sheet.
+    #[n(3)]
+    pub older: u32,
 }
 
 impl From<Hash> for RowName {

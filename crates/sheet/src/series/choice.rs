@@ -65,6 +65,11 @@ impl Rows {
         rows
     }
 
+    /// The indexes of each set of identical rows.
+    pub fn groups(&self) -> impl Iterator<Item = &Vec<usize>> {
+        self.groups.iter()
+    }
+
     pub fn overlap(&self, file: File, run: Run) -> Option<Overlap> {
         let (mut above, mut matches) = (HashMap::new(), Vec::new());
         for (at, ran) in run.rows.iter().enumerate() {

@@ -169,6 +169,7 @@ impl Series {
             None => (kept(attempt, &rows, &earlier, &traces)?, Vec::new()),
         };
         standings.check(attempt, &earlier, &kept)?;
+        standings.check_replicates(attempt, &rows, &kept)?;
         let outdated = standings.outdated().filter_map(|row| Some(kept[row].take()?.intent));
         let outdated = HashSet::<_>::from_iter(outdated);
         // Another plate's job gives way to one that the worker has for this very sheet.

@@ -12,7 +12,7 @@ use sealrun_protocol::job_key::{Case, form};
 use sealrun_protocol::row::{Names, Past, Row, Rule};
 use sealrun_protocol::{Hash, JobId, RowName};
 
-use super::choice::Overlap;
+use super::choice::{Overlap, Rows};
 use super::runs::{Ran, names};
 use super::{Attempt, Rerun};
 use crate::Job;
@@ -31,6 +31,8 @@ struct Standing {
     is_newest_foreign: bool,
     /// An `--again` of this very sheet has made a foreign job.
     has_foreign_rerun: bool,
+    /// It has had a foreign job before its newest.
+    has_foreign_spare: bool,
 }
 
 /// What the workers know each row without a key by. Workers store these, so they must never change.
@@ -79,6 +81,10 @@ impl Standings {
         let is_foreign = |job: JobId| {
             !known.contains(&job) && book.intents.get(&job).is_none_or(|it| !intents.contains(it))
         };
+        let shared = earlier.iter().flat_map(Overlap::shared_rows);
+        let shared = shared.filter(|(row, _)| pasts.get(row).is_some_and(|it| it.older > 0));
+        let mut at_home = HashMap::<_, HashSet<_>>::new();
+        shared.for_each(|(row, ran)| _ = at_home.entry(row).or_default().insert(ran.intent));
         let standing = |(row, recent): (usize, Vec<Hash>)| {
             let (jobs, past) =
                 (recent.iter().rev().filter_map(|it| book.jobs.get(it)), pasts.get(&row));
@@ -88,6 +94,10 @@ impl Standings {
                 is_newest_foreign: past.is_some_and(|it| is_foreign(it.newest)),
                 has_foreign_rerun: past
                     .is_some_and(|it| it.is_rerun && it.own.is_some_and(is_foreign)),
+                has_foreign_spare: past.is_some_and(|it| {
+                    let known = at_home.get(&row).map_or(0, HashSet::len);
+                    it.older as usize > known.saturating_sub(usize::from(!is_foreign(it.newest)))
+                }),
             }
         };
         Self(recent(earlier, jobs.len()).into_iter().enumerate().map(standing).collect())
@@ -136,6 +146,32 @@ impl Standings {
                 past.newest
             ),
         }
+    }
+
+    /// Sheets that are joined each bring their own blank, which then has another number. So this fails
+    /// if one of several identical rows would run, while their work has a job that the home cannot place.
+    pub fn check_replicates(
+        &self,
+        Attempt { jobs, rerun, .. }: &Attempt,
+        rows: &Rows,
+        kept: &[Option<&Ran>],
+    ) -> Result<()> {
+        for group in rows.groups().filter(|_| *rerun != Rerun::Again) {
+            let first = group.iter().find(|&&row| self.0[row].has_foreign_spare);
+            let new = group.iter().find(|&&row| kept[row].is_none() && self.0[row].past.is_none());
+            if let Some((&first, &new)) = first.zip(new) {
+                bail!(
+                    "row {} may have run already: it is identical to row {}, which has had several \
+                     jobs on {} in sheets that this home has no record of. If this sheet joins those, \
+                     first resume each of them as it was. If the row is new work, give it a key. \
+                     --again runs every row without a key",
+                    jobs[new].row,
+                    jobs[first].row,
+                    jobs[new].worker
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The rows whose jobs in the home an `--again` has replaced.

@@ -126,7 +126,8 @@ impl<D: Disk> Worker<D> {
         let own = self.row_job(self.state.rows.place(ids.own))?;
         let is_rerun = own.as_ref().is_some_and(|it| it.ids.step.is_some());
         let own = own.map(|it| it.job);
-        Ok(newest.map(|it| it.job).or(own).map(|newest| Past { newest, own, is_rerun }))
+        let older = self.state.rows.older(ids.given).max(self.state.rows.older(ids.meant));
+        Ok(newest.map(|it| it.job).or(own).map(|newest| Past { newest, own, is_rerun, older }))
     }
 
     fn row_job(&mut self, place: Option<Place>) -> Result<Option<RowJob>> {

@@ -57,15 +57,21 @@ pub struct Place {
 pub struct Rows {
     /// The newest job with each ID.
     places: BTreeMap<RowName, Place>,
+    /// How many other jobs have that ID, if any do.
+    older: BTreeMap<RowName, u32>,
     pub next_number: u64,
 }
 
 impl Rows {
     pub fn apply(&mut self, row: &RowJob, seq: u64) {
         let new = Place { number: row.number, seq };
+        let is_carried = self.place_of(row.job).is_some();
         for id in row.all_ids() {
             // Compaction may carry an older job past a newer.
             let place = self.places.entry(id).or_insert(new);
+            if !is_carried && place.number != new.number {
+                *self.older.entry(id).or_default() += 1;
+            }
             if place.number <= new.number {
                 *place = new;
             }
@@ -77,12 +83,19 @@ impl Rows {
         for id in row.all_ids() {
             if self.place(id).is_some_and(|it| it.number == row.number) {
                 self.places.remove(&id);
+                self.older.remove(&id);
+            } else if let Some(count @ 2..) = self.older.remove(&id) {
+                self.older.insert(id, count - 1);
             }
         }
     }
 
     pub fn place(&self, id: RowName) -> Option<Place> {
         self.places.get(&id).copied()
+    }
+
+    pub fn older(&self, id: RowName) -> u32 {
+        self.older.get(&id).copied().unwrap_or(0)
     }
 
     pub fn place_of(&self, job: JobId) -> Option<Place> {

@@ -60,8 +60,14 @@ fn a_row_runs_once_and_another_sheet_never_gets_its_job_unasked() {
         assert_eq!(bench.row(names(1, 2), rule), Ok(tuesday));
     }
     assert_eq!(bench.spawned, [monday, tuesday]);
-    let past = Past { newest: tuesday, own: Some(monday), is_rerun: false };
-    assert_eq!(bench.pasts(OWNER, vec![names(1, 1), names(2, 1)]), Some(vec![Some(past), None]));
+    let past = Past { newest: tuesday, own: Some(monday), is_rerun: false, older: 1 };
+    for _ in 0..3 {
+        let pasts = bench.pasts(OWNER, vec![names(1, 1), names(2, 1)]);
+        assert_eq!(pasts, Some(vec![Some(past), None]));
+        // Its jobs are dropped, and their records are carried.
+        bench.pass(8 * DAY);
+        bench.restart();
+    }
     assert_eq!(bench.pasts(OWNER, vec![names(1, 1); MAX_ASKED + 1]), None);
 }
 
