@@ -27,9 +27,22 @@ A mirror indexes one tag for each 256 bytes of a log, and drops any others in si
 nothing. A dropped job's record of its key is shorter than that, so an idle worker's log could have lost keys from the index, and been taken to call
 them free. Slips are therefore padded, and a mirror that has dropped a tag cannot say.
 
+## Workers that showed no reagents
+
+At first only workers whose saved tasks had reagents were asked, so a home [missed one that gained its first](bugs/a-home-misses-a-workers-first-reagent.md).
+
+| Option | Outcome |
+|---|---|
+| Ask every worker about the keys, and wait for each | Not built. A worker without reagents keeps no list, so it would stop the others whenever it was off. |
+| Give every worker a list, and every user its key | Not built. Any worker's gap or lost mirrors would stop reagents elsewhere, and users could probe keys of tasks that they may not run. |
+| Ask for its tasks, or ask its mirrors whether it has a list | Built. It costs a round trip, or up to 2 s if neither answers. Only proof of a list makes the client wait. |
+
+A user who may run none of a worker's reagents never gets its list key, and would have waited whenever it was off. So the card says that there is a list which
+is not theirs.
+
 ## Cost
 
-A home with one worker that has reagents, or with one fleet, sends nothing more. Any other waits one round trip for each call or part of a sheet, or
+A home with one worker, or with one fleet, sends nothing more. Any other waits one round trip for each call or part of a sheet, or
 up to 0.7 s more for a worker that has lost power unnoticed. Each reagent adds about 290 bytes to its entry, for as long as its key is kept.
 
 The home's own guards against old copies stay. They also protect keys that name no reagent, and cancels, which no other worker knows of.

@@ -146,6 +146,7 @@ impl Manifest {
             set,
             first_seq,
             unsigned,
+            knows_rows: Some(true),
         })
     }
 

@@ -33,6 +33,10 @@ pub fn members<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<Vec<Add
     Ok(policy.seats().map(|seat| seat.0).collect())
 }
 
+pub fn knows_rows<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<Option<bool>, Error> {
+    Ok(verified(store, worker)?.and_then(|found| found.policy.knows_rows))
+}
+
 fn verified<D: Disk>(
     store: &mut Store<D>,
     worker: Address,

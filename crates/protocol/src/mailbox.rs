@@ -108,7 +108,8 @@ pub enum Message {
     #[n(3)]
     Locate(#[n(0)] Address, #[n(1)] u64, #[n(2)] Option<Address>),
     /// Repeats the question, and adds the mirror that answers and the members as it last knew them.
-    /// Then come the items that it keeps of that user, up to [`crate::left::MAX_NAMED`], and its clock.
+    /// Then come the items that it keeps of that user, up to [`crate::left::MAX_NAMED`], its clock, and
+    /// whether its policy [knows rows](crate::policy::Policy::knows_rows).
     #[n(4)]
     Located(
         #[n(0)] Address,
@@ -117,6 +118,7 @@ pub enum Message {
         #[n(3)] Vec<Address>,
         #[n(4)] Option<Vec<Hash>>,
         #[n(5)] Option<u64>,
+        #[n(6)] Option<bool>,
     ),
     /// Asks which of these tags are in the worker's [list of keys](crate::key_list).
     #[n(5)]

@@ -338,6 +338,9 @@ pub struct Card {
     /// Whether a request may have a tree, or ask for one. Releases up to 0.5.0 would refuse it.
     #[n(13)]
     pub knows_trees: Option<bool>,
+    /// Its mirrors keep a list of reagents' keys, and this user may run none of those tasks.
+    #[n(15)]
+    pub hides_keys: Option<bool>,
 }
 
 /// How busy a worker or a pool is, with everybody's jobs.

@@ -49,6 +49,9 @@ pub struct Policy {
     /// Stands for the entries from there on that an earlier release wrote, and so did not sign.
     #[n(6)]
     pub unsigned: Option<Hash>,
+    /// As on the worker's [card](crate::message::Card::knows_rows), which a client may have saved before an upgrade.
+    #[n(7)]
+    pub knows_rows: Option<bool>,
 }
 
 /// A member, and its node unless the lab runs it.

@@ -1,6 +1,7 @@
 """A home is restored from before its worker was upgraded, and leaves a sheet while that worker is off.
 
-Right: each row runs once. The saved card is of 0.5.0, so the requests name no row. With CONTROL=1 the home stays whole."""
+Right: each row runs once. The saved card is of 0.5.0, so only the mirrors can say that a request may name its row.
+With CONTROL=1 the home stays whole."""
 
 import rig as module
 from harms import *

@@ -46,13 +46,16 @@ impl Client {
         worker: Address,
         rows: &[(usize, Names)],
     ) -> Vec<(usize, Past)> {
-        let may_answer = {
+        let (knows_rows, has_answered, is_silent) = {
             let (core, now) = (&self.state().core, Now::system());
-            core.book().knows_rows(worker)
-                && core.card_age(worker, now).is_some()
-                && !core.is_silent(worker, now)
+            let has_answered = core.card_age(worker, now).is_some();
+            (core.book().knows_rows(worker), has_answered, core.is_silent(worker, now))
         };
-        if !may_answer {
+        if !knows_rows && !has_answered {
+            // The saved card may be from before an upgrade, and the requests must then name their rows.
+            self.locate_mirrors(worker).await;
+        }
+        if !knows_rows || !has_answered || is_silent {
             return Vec::new();
         }
         let (mut rng, mut pasts) = (Rng::system(), Vec::new());

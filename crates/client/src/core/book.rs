@@ -41,6 +41,8 @@ pub struct Pinned {
     pub seen_ms: u64,
     pub(super) boot: Option<super::Boot>,
     pub(super) reading: Option<super::clock::Reading>,
+    /// A mirror has said so, which a card from before an upgrade cannot. It is not saved.
+    pub(super) has_learnt_rows: bool,
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::CardHolder`]. Earlier releases did not save it.
     pub(super) card_holder: Option<Address>,
@@ -62,6 +64,7 @@ impl Book {
                     seen_ms,
                     boot,
                     reading,
+                    has_learnt_rows: false,
                     tasks,
                     card_holder,
                     is_removed,
@@ -85,6 +88,7 @@ impl Book {
                 if let Some(pinned) = self.workers.get_mut(&address) {
                     // A new segment repeats the card.
                     pinned.reading.take_if(|_| seen_ms != pinned.seen_ms);
+                    pinned.has_learnt_rows &= seen_ms == pinned.seen_ms;
                     (pinned.card, pinned.seen_ms, pinned.boot) = (Some(card), seen_ms, boot);
                     pinned.listed.clear();
                 }

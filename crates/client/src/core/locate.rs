@@ -86,7 +86,7 @@ impl Core {
         &mut self,
         (worker, nonce): (Address, u64),
         (mirror, items, clock_ms): (Address, Vec<Hash>, Option<u64>),
-        members: Vec<Address>,
+        (members, knows_rows): (Vec<Address>, bool),
         now: Now,
     ) -> Option<()> {
         let Peer { locator, .. } = self.peers.get_mut(&worker)?;
@@ -97,6 +97,7 @@ impl Core {
             locator.leads_ms.extend(clock_ms.map(|ms| ms.wrapping_sub(now.wall_ms) as i64));
             let clocks = (locator.leads_ms.clone(), members.len());
             self.note_clocks(worker, clocks, now);
+            self.book.worker_mut(worker)?.has_learnt_rows |= knows_rows;
             if !self.book.mirrors_of(worker).contains(&mirror) {
                 self.save(Record::Listed(worker, vec![mirror]));
             }

@@ -186,11 +186,11 @@ impl Core {
                 self.ask_mirror(worker, rest, now);
                 Some(())
             }
-            Message::Located(worker, nonce, mirror, members, items, clock_ms) => self
+            Message::Located(worker, nonce, mirror, members, items, clock_ms, knows_rows) => self
                 .handle_located(
                     (worker, nonce),
                     (mirror, items.unwrap_or_default(), clock_ms),
-                    members,
+                    (members, knows_rows == Some(true)),
                     now,
                 ),
             Message::Keys(word) => {

@@ -25,9 +25,10 @@ pub struct RowJob {
 }
 
 impl Book {
-    /// Whether the worker's last card says that it remembers rows.
+    /// Whether the worker's last card, or one of its mirrors since, says that it remembers rows.
     pub fn knows_rows(&self, worker: Address) -> bool {
-        self.worker(worker).and_then(|it| it.card.as_ref()?.knows_rows) == Some(true)
+        let Some(pinned) = self.worker(worker) else { return false };
+        pinned.has_learnt_rows || pinned.card.as_ref().and_then(|it| it.knows_rows) == Some(true)
     }
 
     pub fn rows(&self, intents: &[Hash], jobs: &[JobId]) -> RowBook {

@@ -57,7 +57,7 @@ fn hear_the_mirror(pair: &mut Pair, need: &CardNeed, behind_ms: u64) {
         }
     });
     let (nonce, clock_ms) = (nonce.expect("it asks"), Some(pair.now.wall_ms - behind_ms));
-    let answer = Message::Located(need.worker, nonce, MIRROR, vec![MIRROR], None, clock_ms);
+    let answer = Message::Located(need.worker, nonce, MIRROR, vec![MIRROR], None, clock_ms, None);
     let (from, head) = (Route::control(MIRROR), Envelope::Mailbox(answer).encode());
     let delivery = Delivery { from, head, data: Default::default() };
     pair.core.handle_link(&LinkEvent::Delivery(delivery), pair.now);

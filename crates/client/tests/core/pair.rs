@@ -239,6 +239,7 @@ impl Pair {
                     knows_rows: None,
                     knows_trees: None,
                     list_key: None,
+                    hides_keys: None,
                 };
                 return vec![WorkerMessage::Card(*number, card)];
             }

@@ -23,8 +23,10 @@ impl<D: Disk> Mirror<D> {
             None => policy::members(&mut self.store, worker)?,
         };
         let items = user.map(|user| self.left.ids(worker, user));
-        let own = self.identity.address();
-        let answer = Message::Located(worker, nonce, own, members, items, Some(now.wall_ms));
+        let (own, knows_rows) =
+            (self.identity.address(), policy::knows_rows(&mut self.store, worker)?);
+        let answer =
+            Message::Located(worker, nonce, own, members, items, Some(now.wall_ms), knows_rows);
         let datagram = Datagram::new(from, Envelope::Mailbox(answer).encode());
         self.commands.push_back(LinkCommand::Send(datagram));
         Ok(())

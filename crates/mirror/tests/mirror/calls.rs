@@ -123,7 +123,7 @@ fn the_latest_redirect_is_kept_and_shown_to_clients_and_drops_nothing() {
         Delivery { from: Route::control(rig.address(0)), head, data: Default::default() };
     rig.mirror.handle_link(&LinkEvent::Delivery(delivery), rig.now).unwrap();
     let Some(LinkCommand::Send(answer)) = rig.mirror.poll_command() else { panic!("no answer") };
-    let Ok(Envelope::Mailbox(Message::Located(.., members, _, _))) =
+    let Ok(Envelope::Mailbox(Message::Located(_, _, _, members, ..))) =
         Envelope::decode(&answer.to[0].1)
     else {
         panic!("another answer")

@@ -145,6 +145,7 @@ impl<D: Disk> Worker<D> {
 
     fn card(&self, caller: Caller) -> Card {
         let grant = self.state.grant_of(caller.user).map(|grant| grant.id);
+        let list_key = self.state.grant_of(caller.user).and_then(|it| self.list_key_for(it));
         Card {
             epoch: self.journal.epoch(),
             time_ms: self.state.clock.time_ms(),
@@ -156,7 +157,9 @@ impl<D: Disk> Worker<D> {
             fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
             knows_rows: Some(true),
             knows_trees: Some(true),
-            list_key: self.state.grant_of(caller.user).and_then(|it| self.list_key_for(it)),
+            list_key,
+            hides_keys: (grant.is_some() && list_key.is_none() && !self.has_had_no_reagents())
+                .then_some(true),
             takes_replacements: Some(true),
         }
     }

@@ -163,7 +163,7 @@ impl<D: Disk> Worker<D> {
         Ok(self.taken_as(id)?.map(|families| ListKey::of(&self.identity).slip(families)))
     }
 
-    fn has_had_no_reagents(&self) -> bool {
+    pub(super) fn has_had_no_reagents(&self) -> bool {
         self.config.keyed_tasks.is_empty() && self.state.once_keyed.is_empty()
     }
 }

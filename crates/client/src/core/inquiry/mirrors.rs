@@ -32,21 +32,22 @@ pub(super) struct Poll {
 
 struct Question {
     head: Envelope,
-    /// Of the mirrors that could say.
     words: BTreeMap<Address, Word>,
+}
+
+pub(super) fn tags_of(keys: &[String], list_key: ListKey) -> Vec<(ByteTag, u32)> {
+    let of_key = |(place, key): (u32, &String)| {
+        list_key.rival_tags(key).into_iter().map(move |tag| (tag, place))
+    };
+    (0..).zip(keys).flat_map(of_key).collect()
 }
 
 impl Poll {
     pub fn new(
         (user, worker): (&Identity, Address),
-        list_key: ListKey,
-        keys: &[String],
+        tags: Vec<(ByteTag, u32)>,
         rng: &mut Rng,
     ) -> Self {
-        let of_key = |(place, key): (u32, &String)| {
-            list_key.rival_tags(key).into_iter().map(move |tag| (tag, place))
-        };
-        let tags = Vec::from_iter((0..).zip(keys).flat_map(of_key));
         let questions = tags.chunks(MAX_TAGS).map(|some| {
             let search = Search::new(user, worker, rng.u64(), some.iter().map(|it| it.0).collect());
             let id = question_id(&search);
@@ -84,23 +85,41 @@ impl Poll {
 
     /// Gives the places of the keys that are listed, once that is known of all.
     pub fn handle_word(&mut self, signed: &SignedWord) -> Option<Vec<u32>> {
+        let word = self.check(signed).filter(|word| word.taken.is_some())?;
+        let all = self.add_word(signed)?;
+        self.taken.extend(all);
+        self.questions.remove(&word.question);
+        let taken = self.tags.iter().filter(|(tag, _)| self.taken.contains(tag));
+        self.questions.is_empty().then(|| taken.map(|(_, place)| *place).collect())
+    }
+
+    /// Whether the worker keeps a list at all. A mirror that has none cannot say which keys are taken.
+    pub fn shows_list(&mut self, signed: &SignedWord) -> Option<bool> {
+        match self.check(signed)?.taken {
+            Some(_) => Some(true),
+            None => self.add_word(signed).map(|_| false),
+        }
+    }
+
+    fn check<'a>(&mut self, signed: &'a SignedWord) -> Option<&'a Word> {
         let (mirror, word) = (signed.mirror.address(), &*signed.word);
         let is_asked = self.questions.contains_key(&word.question) && self.known.contains(&mirror);
         (is_asked && signed.is_genuine()).then_some(())?;
         self.add(word.members.concat());
-        word.taken.as_ref()?;
+        Some(word)
+    }
+
+    /// Gives the tags that any member has, once a majority has answered this word's question.
+    fn add_word(&mut self, SignedWord { mirror, word, .. }: &SignedWord) -> Option<Vec<ByteTag>> {
         let words = &mut self.questions.get_mut(&word.question)?.words;
-        words.insert(mirror, word.clone());
+        words.insert(mirror.address(), Word::clone(word));
         // Whatever was confirmed is on a majority of one set, and so on one of these.
         let word_of = |member: &Address| words.get(member).filter(|it| it.set == word.set);
         let has_majority =
             |set: &Vec<_>| set.iter().filter_map(word_of).count() >= quorum::size(set.len());
         (!word.members.is_empty() && word.members.iter().all(has_majority)).then_some(())?;
         let all = word.members.iter().flatten().filter_map(word_of);
-        self.taken.extend(all.flat_map(|it| it.taken.iter().flatten()));
-        self.questions.remove(&word.question);
-        let taken = self.tags.iter().filter(|(tag, _)| self.taken.contains(tag));
-        self.questions.is_empty().then(|| taken.map(|(_, place)| *place).collect())
+        Some(all.flat_map(|it| it.taken.iter().flatten()).copied().collect())
     }
 
     fn add(&mut self, mirrors: Vec<Address>) {

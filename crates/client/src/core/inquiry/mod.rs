@@ -3,6 +3,7 @@
 //! Outside a fleet, only the workers know: the home may be a second one, or an old copy. So a request
 //! leaves only just after each of them, or its mirrors, has said that the key is free there.
 
+mod glance;
 mod mirrors;
 mod round;
 
@@ -79,6 +80,7 @@ pub(super) struct Gate<'a> {
 
 impl Book {
     /// The workers that may have consumed a key which this task is to get, and that no fleet keeps from it.
+    /// They may give the task different names, and may differ on whether it needs a key.
     fn to_ask(&self, worker: Address, task: &str, is_reagent: bool) -> Vec<Address> {
         let fleet_of = |pinned: &Pinned| pinned.card.as_ref()?.fleet;
         let fleet = self.worker(worker).and_then(fleet_of);
@@ -86,7 +88,7 @@ impl Book {
             *address != worker
                 && (fleet.is_none() || fleet_of(pinned) != fleet)
                 && pinned.is_in_use()
-                && pinned.may_have_consumed(task, is_reagent)
+                && (is_reagent || pinned.requires_key(task))
         });
         others.map(|(address, _)| address).collect()
     }
@@ -104,12 +106,11 @@ impl Book {
 }
 
 impl Pinned {
-    /// Workers may give the task different names, and may differ on whether it needs a key.
-    fn may_have_consumed(&self, task: &str, is_reagent: bool) -> bool {
+    /// As of when this home last reached it.
+    fn shows_reagents(&self) -> bool {
         // Its keys stay spent after its owner has taken the task out.
         let has_list = self.card.as_ref().is_some_and(|card| card.list_key.is_some());
-        is_reagent && has_list
-            || self.tasks.iter().any(|it| it.require_key && (is_reagent || it.name == task))
+        has_list || self.tasks.iter().any(|it| it.require_key)
     }
 
     fn is_in_use(&self) -> bool {

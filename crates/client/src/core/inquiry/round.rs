@@ -1,6 +1,11 @@
 //! One asking of some workers about some keys. Its answers count together, from its end.
 
-use super::{Core, Finding, Inquiry, is_fresh, mirrors::Poll};
+use super::{
+    Core, Finding, Inquiry,
+    glance::{Glance, Sight},
+    is_fresh,
+    mirrors::{Poll, tags_of},
+};
 use crate::core::{Pinned, QueryId};
 use sealrun_protocol::{
     Address, JobId, Now, backoff,
@@ -18,8 +23,13 @@ const SILENCE: Duration = Duration::from_millis(700);
 const WINDOW: usize = 2;
 
 pub(super) struct Round {
+    keys: Vec<String>,
     /// Each worker's lie together.
     parts: Vec<Part>,
+    /// At the workers that had no reagents when they were last reached.
+    glances: Vec<Glance>,
+    /// Those that still show none.
+    bystanders: Vec<Address>,
     /// The requests that wait for it.
     jobs: Vec<JobId>,
     patience: Duration,
@@ -43,7 +53,8 @@ struct Part {
 impl Round {
     pub fn timeout(&self) -> Duration {
         let polls = self.open().filter_map(|part| Some(part.poll.as_ref()?.retry_at));
-        polls.chain(self.silent_at).fold(self.progress.tick + self.patience, Duration::min)
+        let all = polls.chain(self.glances.iter().filter_map(Glance::timeout));
+        all.chain(self.silent_at).fold(self.progress.tick + self.patience, Duration::min)
     }
 
     fn open(&self) -> impl Iterator<Item = &Part> {
@@ -65,6 +76,8 @@ impl Core {
 
     pub(in crate::core) fn handle_key_word(&mut self, word: &SignedWord, now: Now) {
         self.answer_part(|part| part.poll.as_mut()?.handle_word(word), Finding::Listed, now);
+        let glances = self.inquiries.rounds.values_mut().flat_map(|round| &mut round.glances);
+        glances.for_each(|glance| glance.handle_word(word));
     }
 
     pub(super) fn begin_round(
@@ -74,18 +87,23 @@ impl Core {
         jobs: Vec<JobId>,
         now: Now,
     ) -> Inquiry {
-        let (keys, mut parts) = (Vec::from_iter(keys), Vec::new());
+        let failures = if jobs.is_empty() { 0 } else { self.inquiries.failures };
+        let mut round = Round {
+            keys: keys.into_iter().collect(),
+            parts: Vec::new(),
+            glances: Vec::new(),
+            bystanders: Vec::new(),
+            jobs,
+            patience: backoff(PATIENCE, failures, LONGEST_PATIENCE),
+            progress: now,
+            silent_at: Some(now.tick + SILENCE),
+        };
         for worker in workers {
-            for keys in keys.chunks(MAX_KEYS).map(<[_]>::to_vec) {
-                let number = self.rng.u64();
-                let query = self.query(worker, ClientMessage::Keys(number, keys.clone()));
-                parts.push(Part { worker, keys, number, query, poll: None, answer: None });
+            match self.book.worker(worker).is_some_and(Pinned::shows_reagents) {
+                true => self.add_parts(&mut round, worker),
+                false => round.glances.push(self.begin_glance(worker, now)),
             }
         }
-        let failures = if jobs.is_empty() { 0 } else { self.inquiries.failures };
-        let patience = backoff(PATIENCE, failures, LONGEST_PATIENCE);
-        let round =
-            Round { parts, jobs, patience, progress: now, silent_at: Some(now.tick + SILENCE) };
         self.inquiries.last += 1;
         let inquiry = Inquiry(self.inquiries.last);
         self.inquiries.rounds.insert(inquiry, round);
@@ -94,14 +112,45 @@ impl Core {
 
     pub(super) fn advance_rounds(&mut self, now: Now) {
         for (inquiry, mut round) in mem::take(&mut self.inquiries.rounds) {
+            round.silent_at.take_if(|at| *at <= now.tick);
+            self.advance_glances(&mut round, now);
             // A worker that has ended the user's grant shows that in its card, and says no more.
             let is_awaited =
                 |part: &Part| self.book.worker(part.worker).is_some_and(Pinned::is_in_use);
-            if !round.open().any(is_awaited) || round.progress.tick + round.patience <= now.tick {
+            let is_over = round.glances.is_empty() && !round.open().any(is_awaited);
+            if is_over || round.progress.tick + round.patience <= now.tick {
                 self.end_round(round, now);
             } else {
                 self.poll_mirrors(&mut round, now);
                 self.inquiries.rounds.insert(inquiry, round);
+            }
+        }
+    }
+
+    pub(super) fn send_poll(&mut self, worker: Address, poll: &mut Poll, now: Now) {
+        if poll.send(self.book.mirrors_of(worker), &mut self.commands, now.tick) {
+            self.locate_mirrors(worker, now);
+        }
+    }
+
+    fn add_parts(&mut self, round: &mut Round, worker: Address) {
+        for keys in round.keys.chunks(MAX_KEYS).map(<[_]>::to_vec) {
+            let number = self.rng.u64();
+            let query = self.query(worker, ClientMessage::Keys(number, keys.clone()));
+            round.parts.push(Part { worker, keys, number, query, poll: None, answer: None });
+        }
+    }
+
+    fn advance_glances(&mut self, round: &mut Round, now: Now) {
+        for mut glance in mem::take(&mut round.glances) {
+            let Some(sight) = self.look(&mut glance, round.silent_at.is_none(), now) else {
+                round.glances.push(glance);
+                continue;
+            };
+            self.abandon(glance.query);
+            match sight {
+                Sight::Reagents => self.add_parts(round, glance.worker),
+                Sight::Nothing => round.bystanders.push(glance.worker),
             }
         }
     }
@@ -124,7 +173,6 @@ impl Core {
     }
 
     fn poll_mirrors(&mut self, round: &mut Round, now: Now) {
-        round.silent_at.take_if(|at| *at <= now.tick);
         let is_late = round.silent_at.is_none();
         for parts in round.parts.chunk_by_mut(|one, next| one.worker == next.worker) {
             let worker = parts[0].worker;
@@ -135,18 +183,18 @@ impl Core {
             };
             for part in parts.iter_mut().filter(|part| part.answer.is_none()).take(WINDOW) {
                 let user = self.card_holder(worker).clone();
-                let new = || Poll::new((&user, worker), list_key, &part.keys, &mut self.rng);
+                let new =
+                    || Poll::new((&user, worker), tags_of(&part.keys, list_key), &mut self.rng);
                 let poll = part.poll.get_or_insert_with(new);
-                if poll.send(self.book.mirrors_of(worker), &mut self.commands, now.tick) {
-                    self.locate_mirrors(worker, now);
-                }
+                self.send_poll(worker, poll, now);
             }
         }
     }
 
     fn end_round(&mut self, round: Round, now: Now) {
-        let Round { parts, jobs, .. } = &round;
+        let Round { keys, parts, glances, bystanders, jobs, .. } = &round;
         parts.iter().for_each(|part| self.abandon(part.query));
+        glances.iter().for_each(|glance| self.abandon(glance.query));
         let inquiries = &mut self.inquiries;
         inquiries.findings.retain(|_, keys| {
             keys.retain(|_, (_, then)| is_fresh(*then, now));
@@ -165,7 +213,13 @@ impl Core {
             });
             inquiries.findings.entry(*worker).or_default().extend(found);
         }
-        if round.open().next().is_none() {
+        let unseen = glances.iter().map(|it| (it.worker, Finding::Unanswered));
+        let seen = bystanders.iter().map(|&worker| (worker, Finding::Free));
+        for (worker, finding) in unseen.chain(seen).filter(|_| counts) {
+            let found = keys.iter().map(|key| (key.clone(), (finding, now)));
+            inquiries.findings.entry(worker).or_default().extend(found);
+        }
+        if glances.is_empty() && round.open().next().is_none() {
             inquiries.failures = 0;
         } else if counts && !jobs.is_empty() {
             inquiries.failures = inquiries.failures.saturating_add(1);

@@ -4,7 +4,7 @@ use super::{DAY, HOUR, WORKER};
 use crate::{
     Promise, Violation,
     dice::Dice,
-    story::{Story, TASKS, questions::require},
+    story::{Story, TASKS, grants::GUEST, questions::require},
     world::{Instrument, Laptop, Weather, Who, World},
 };
 use sealrun_client::core::{Delay, Draft, Entry, Objection, PlanError, Record};
@@ -36,8 +36,12 @@ enum Said {
 
 /// The second home has reached both the worker and an instrument.
 fn begin(seed: u64) -> Told<Story> {
+    begin_with(seed, TASKS)
+}
+
+fn begin_with(seed: u64, tasks: &str) -> Told<Story> {
     let mut story =
-        Story::new(World::new(Dice::new(seed), 3, format!("slots = 4\n{TASKS}")), false);
+        Story::new(World::new(Dice::new(seed), 3, format!("slots = 4\n{tasks}")), false);
     story.calm()?;
     story.wait_for(Story::few_or_lagging)?;
     let world = &mut story.world;
@@ -222,6 +226,60 @@ fn a_worker_is_still_asked_after_its_reagents_task_is_taken_out() -> Told {
     story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])?;
     story.world.switch_off(WORKER);
     story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])
+}
+
+#[test]
+fn a_worker_that_has_gained_its_first_reagent_unseen_is_asked_or_awaited() -> Told {
+    let mut story = begin_with(0, &TASKS.replace("require_key = true", "require_key = false"))?;
+    // Whatever its second home might still ask would bring a new card.
+    story.world.abandon_queries(SECOND);
+    story.world.settings = format!("slots = 4\n{TASKS}");
+    story.world.add_setting(0, "");
+    let job = story.send_key(FIRST, "reagent", "FC1", false);
+    story.await_entry(FIRST, job, |it| !it.is_open())?;
+    story.world.switch_off(WORKER);
+    story.expect_answers(&[("FC1", Said::Unanswered), ("FC2", Said::Unanswered)])?;
+    story.world.switch_on(WORKER);
+    story.idle(10)?;
+    story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])
+}
+
+#[test]
+fn a_worker_without_reagents_stops_none_elsewhere() -> Told {
+    let mut story = begin_with(0, &TASKS.replace("require_key = true", "require_key = false"))?;
+    for is_off in [None, Some(WORKER), Some(Who::Node(0))] {
+        is_off.into_iter().for_each(|who| story.world.switch_off(who));
+        story.idle(30)?;
+        let began = story.world.now;
+        story.expect_answers(&[("FC1", Said::Free)])?;
+        assert!(story.world.now - began < Duration::from_secs(1));
+    }
+    story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::MAX);
+    story.expect_answers(&[("FC2", Said::Free)])
+}
+
+#[test]
+fn reagents_that_a_user_may_not_run_stop_none_of_theirs_elsewhere() -> Told {
+    let mut story = begin(0)?;
+    story.allow_the_guest(&["quick"])?;
+    let keys = story.world.lab.instruments[0].identity.public().clone();
+    let (to, now) = (keys.address(), story.world.clock(Who::Client(GUEST)));
+    let tasks = story.world.clients[SECOND].book().and_then(|it| it.worker(to)).expect("pinned");
+    let records = vec![Record::Worker(keys), Record::Tasks(to, tasks.tasks.clone())];
+    story.world.transact(GUEST, |it| it.commit(records));
+    story.world.switch_off(WORKER);
+    let inquiry = story.world.transact(GUEST, |it| {
+        Ok(it.state().core.inquire(to, "reagent", ["FC1".into()].into(), now))
+    });
+    let inquiry = inquiry.flatten().expect("it looks at the worker");
+    // One that nobody can answer lasts for longer.
+    story.idle(2)?;
+    let goes_on = story.world.transact(GUEST, |it| Ok(it.state().core.is_inquiring(inquiry)));
+    require(
+        goes_on == Some(false),
+        Promise::Progress,
+        "the guest waits for a list that is not its own",
+    )
 }
 
 /// One mirror has missed the key. If another then forgets it, only the third still knows.

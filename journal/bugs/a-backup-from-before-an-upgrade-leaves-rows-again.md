@@ -1,0 +1,13 @@
+# A backup from before an upgrade left a sheet's rows again
+
+**Found by** a model that reviewed the workers' memory of rows.
+
+**How it showed.** A home was restored from before its worker's upgrade, and left a sheet while that worker was off. Every row ran a second time.
+
+**Cause.** 0.5.0 refuses a request that names a row, so the client names one only if the card allows it. The saved card was 0.5.0's.
+
+**Fix.** A worker's policy now says that it knows rows, and its mirrors repeat that when they are located. A client asks them if its card lacks that word and
+the worker is silent. A mirror that lies can cause only a refusal, or what happened before. Always naming the row would have been simpler, but a sheet
+that is left for a worker on 0.5.0 would then be refused after its user had gone home.
+
+**Test.** `testing/regressions/client/a-backup-from-before-an-upgrade-leaves-rows-again.py`.
