@@ -81,13 +81,17 @@ pub struct Loan {
     /// The source's last statement, or a refusal that names [`Permit::id`].
     #[n(0)]
     pub statement: Signed,
+    /// These two repeat part of the next. Releases up to 0.5.0 know only them.
+    #[n(1)]
+    pass: Option<(Address, Signature)>,
+    #[n(2)]
+    mirrors: Vec<Address>,
     /// Only for a large result.
     #[n(3)]
     pub access: Option<Access>,
     /// From a pool that passes an outcome on: the digest of the one that the source's worker signed.
     #[n(4)]
     pub digest: Option<Hash>,
-    // Releases up to 0.5.0 send a pass and mirrors as numbers 1 and 2.
 }
 
 /// Lets a large result be pulled with a user's rights.
@@ -137,6 +141,20 @@ pub fn are_too_many(sources: &[Source]) -> bool {
 
 fn count_files(sources: &[Source]) -> usize {
     sources.iter().map(|it| it.files.len()).sum()
+}
+
+impl Loan {
+    pub fn new(statement: Signed, access: Option<Access>, digest: Option<Hash>) -> Self {
+        let pass = access.as_ref().map(|it| (it.user, it.pass));
+        let mirrors = access.as_ref().map(|it| it.mirrors.clone()).unwrap_or_default();
+        Self { statement, pass, mirrors, access, digest }
+    }
+
+    /// A lender that names no holder has the result itself.
+    pub fn into_access(self, lender: Option<KeyProof>) -> Option<Access> {
+        let own = |((user, pass), holder)| Access { holder, user, pass, mirrors: self.mirrors };
+        self.access.or(self.pass.zip(lender).map(own))
+    }
 }
 
 impl JobId {

@@ -106,10 +106,10 @@ pub struct Batch {
     pub tasks: Option<Vec<TaskTag>>,
     /// The jobs for which it spends keys, or gives up spent ones. A replaced job can do neither.
     #[n(11)]
-    pub jobs: Vec<(Family, JobTag)>,
+    pub jobs: Option<Vec<(Family, JobTag)>>,
     /// Jobs that had any of these keys, and were replaced.
     #[n(12)]
-    pub replaced: Vec<JobTag>,
+    pub replaced: Option<Vec<JobTag>>,
 }
 
 /// A worker in the sender's roster.
@@ -199,7 +199,7 @@ pub struct Done {
     /// It reads a batch's deadline and version, and an upload's gap. An earlier release refuses a call with any.
     #[n(6)]
     pub reads_checks: Option<bool>,
-    /// Likewise for a batch's tasks.
+    /// Likewise for a batch's tasks, its jobs and those that they replaced.
     #[n(7)]
     pub reads_tasks: Option<bool>,
     /// Set if it has recorded the batch's tasks, and nothing delays it. No keyed job of these may start.

@@ -84,7 +84,7 @@ impl LoanKey {
         };
         let statement = Statement::verify(&signed, &mut Verifier::new(note.lender)).ok()?;
         (note.lender.address() == lender && job.names(statement.job))
-            .then_some((statement, Loan { statement: signed, access: note.access, digest: None }))
+            .then_some((statement, Loan::new(signed, note.access, None)))
     }
 
     fn cipher(&self, job: JobId) -> Cipher {

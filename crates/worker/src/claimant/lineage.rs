@@ -46,8 +46,8 @@ impl Evidence {
     /// The oldest give way, since the batches of the jobs that replaced them have named them.
     pub fn attach(mut self, batch: &mut Batch) {
         self.replaced.sort_unstable();
-        batch.replaced = self.replaced.into_iter().map(|(_, job)| job).take(MAX_REPLACED).collect();
-        batch.jobs = self.jobs;
+        let replaced = self.replaced.into_iter().map(|(_, job)| job).take(MAX_REPLACED);
+        (batch.jobs, batch.replaced) = (Some(self.jobs), Some(replaced.collect()));
     }
 
     fn add_replaced(&mut self, jobs: Vec<JobId>) {

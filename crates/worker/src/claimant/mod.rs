@@ -374,21 +374,23 @@ impl Claimant {
         let mut batch = Batch { turn: self.turn, restrictions, has_forgotten, ..Batch::default() };
         batch.version = self.reads_checks.then_some(view.version);
         let mut evidence = lineage::Evidence::default();
-        for key in self.doubts.extract_if(.., |_| true).take(MAX_NAMES) {
+        // Its first answer says whether it reads the evidence, without which a free could undo a replacement.
+        let is_met = self.round.is_some();
+        for key in self.doubts.extract_if(.., |_| is_met).take(MAX_NAMES) {
             match evidence.usage(key, ledger)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
                 Usage::Unknown if !has_forgotten => batch.frees.push((key, Claim::Held)),
                 Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
             }
         }
-        if self.emptiness == Emptiness::Due {
+        if self.emptiness == Emptiness::Due && is_met {
             self.emptiness = Emptiness::Asked;
         }
         let (mut holds, mut spends, mut jobs) = (Forms::default(), Forms::default(), Vec::new());
         if self.upload_for.is_some() {
             batch.upload = self.next_upload(view, ledger, &mut evidence)?;
             batch.has_orphans = ledger.has_orphans().then_some(true);
-        } else if self.doubts.is_empty() && self.round.is_some() {
+        } else if self.doubts.is_empty() && is_met {
             while Forms::has_room(&batch.holds)
                 && let Some(key) = self.holds.pop_front()
             {
@@ -414,7 +416,9 @@ impl Claimant {
         if self.reads_tasks && (self.upload_for.is_none() || is_last_part) {
             batch.tasks.clone_from(&self.tasks);
         }
-        evidence.attach(&mut batch);
+        if self.reads_tasks {
+            evidence.attach(&mut batch);
+        }
         let (number, doubts) =
             (self.rng.u64(), batch.holds.iter().map(|it| Family::of(it)).collect());
         self.flight =

@@ -23,14 +23,16 @@ pub struct Judge<'a> {
 impl<'a> Judge<'a> {
     pub fn new(worker: Address, batch: &'a Batch, book: &'a Book, view: &'a View) -> Self {
         let was_replaced = |job| book.claim(worker, view.namer.replaced(job)).is_some();
-        let outdated = batch.jobs.iter().filter(|it| was_replaced(it.1)).map(|it| it.0).collect();
+        let jobs = batch.jobs.iter().flatten();
+        let outdated = jobs.filter(|it| was_replaced(it.1)).map(|it| it.0).collect();
         let is_member = view.joined[&worker];
         Self { worker, is_member, batch, book, view, outdated, records: Vec::new() }
     }
 
     pub fn note_replaced(&mut self, office: Office) {
         if self.is_member || !self.book.has_upload(self.worker, office.round, self.view) {
-            let names = self.batch.replaced.iter().map(|&job| self.view.namer.replaced(job));
+            let names =
+                self.batch.replaced.iter().flatten().map(|&job| self.view.namer.replaced(job));
             self.add_claims(Claim::Spent, BTreeSet::from_iter(names).into_iter().collect());
         }
     }

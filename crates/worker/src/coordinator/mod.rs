@@ -241,8 +241,8 @@ fn is_within_limits(question: &Question) -> bool {
         Question::Keys(Batch { frees, upload, holds, spends, tasks, replaced, .. }) => {
             let uploaded = upload.as_ref().map_or(0, |it| it.keys.len() + it.unstarted.len());
             let tasks_fit = tasks.as_ref().is_none_or(|it| it.len() <= MAX_TASKS);
-            let names_fit =
-                frees.len().max(uploaded) <= MAX_NAMES && replaced.len() <= MAX_REPLACED;
+            let names_fit = frees.len().max(uploaded) <= MAX_NAMES
+                && replaced.as_ref().is_none_or(|it| it.len() <= MAX_REPLACED);
             names_fit && fit(holds) && fit(spends) && tasks_fit
         }
         Question::Holders(keys) => fit(keys),

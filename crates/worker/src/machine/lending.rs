@@ -160,16 +160,16 @@ impl<D: Disk> Worker<D> {
     /// Of a job whose last statement is committed. `None` while a pool asks its member.
     pub(super) fn loan_of(&mut self, job: JobId, user: Address) -> Result<Option<Loan>> {
         let statement = self.last_statement(job, self.state.jobs[&job])?;
-        let mut loan = Loan { statement, access: None, digest: None };
+        let mut access = None;
         if (self.pool.is_some() || self.state.blobs.contains_key(&job))
             && let Statement { verdict: Verdict::Ended(outcome), .. } =
-                codec::decode(&loan.statement.body)?
+                codec::decode(&statement.body)?
             && outcome.output.as_ref().is_some_and(|it| !it.is_inline())
         {
-            let Some(access) = self.access_to(&outcome, user) else { return Ok(None) };
-            loan.access = Some(access);
+            let Some(given) = self.access_to(&outcome, user) else { return Ok(None) };
+            access = Some(given);
         }
-        Ok(Some(loan))
+        Ok(Some(Loan::new(statement, access, None)))
     }
 
     pub(super) fn access_to(&mut self, outcome: &Outcome, user: Address) -> Option<Access> {
@@ -271,7 +271,7 @@ impl<D: Disk> Worker<D> {
         }
         let verdict = Verdict::Refused(Reason::NotAllowed, UNREADABLE.into());
         let statement = self.sign_for_borrower(permit.id(), verdict);
-        let loan = Loan { statement, access: None, digest: None };
+        let loan = Loan::new(statement, None, None);
         self.after_commit(Step::Reply(session, WorkerMessage::Loan(ticket, loan.into())));
         Ok(())
     }

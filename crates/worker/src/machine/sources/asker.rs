@@ -3,7 +3,7 @@
 use super::seeker::{Clue, Seeker};
 use sealrun_client::core::{Core, Delay, Record};
 use sealrun_protocol::{
-    Address, Envelope, Hash, Identity, JobId, Now, Rng,
+    Address, Envelope, Hash, Identity, JobId, KeyProof, Now, Rng,
     job::Statement,
     mailbox::Message,
     route::{LinkCommand, LinkEvent},
@@ -61,6 +61,10 @@ impl Asker {
         }
         core.borrow(worker, ticket(slot), job, permit);
         None
+    }
+
+    pub fn key_of(&self, worker: Address) -> Option<KeyProof> {
+        Some(self.core.as_ref()?.book().worker(worker)?.keys.proof())
     }
 
     pub fn is_asking(&self, slot: Slot) -> bool {

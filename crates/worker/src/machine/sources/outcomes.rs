@@ -176,17 +176,18 @@ impl<D: Disk> Worker<D> {
     pub(super) fn handle_loan(&mut self, slot: Slot, statement: Statement, loan: Loan) -> Result {
         let digest = loan.digest.filter(|_| !self.sources.at(slot).job.names(statement.job));
         let digest = digest.unwrap_or_else(|| loan.statement.digest());
+        let worker = self.sources.at(slot).source.worker;
+        let access = loan.into_access(self.sources.asker.key_of(worker));
         if let Some(question) = self.sources.questions.remove(&slot) {
             self.sources.asker.stop(slot);
-            self.pass_on(question, statement.verdict, digest, loan.access);
+            self.pass_on(question, statement.verdict, digest, access);
             return Ok(());
         }
-        let lender =
-            loan.access.map(|Access { holder: key, user, pass: signature, mirrors }| Lender {
-                worker: key.address(),
-                mirrors,
-                pass: Pass { key, signature, user: Some(user) },
-            });
+        let lender = access.map(|Access { holder: key, user, pass: signature, mirrors }| Lender {
+            worker: key.address(),
+            mirrors,
+            pass: Pass { key, signature, user: Some(user) },
+        });
         self.hold(slot, statement.verdict, digest, lender)?;
         self.sources.due.insert(slot.0);
         Ok(())

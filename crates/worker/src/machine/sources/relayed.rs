@@ -130,7 +130,7 @@ impl<D: Disk> Worker<D> {
         access: Option<Access>,
     ) {
         let statement = self.sign_for_borrower(to.alias, verdict);
-        let loan = Loan { statement, access, digest: Some(digest) };
+        let loan = Loan::new(statement, access, Some(digest));
         self.sessions.send_about(
             to.session,
             to.ticket,
