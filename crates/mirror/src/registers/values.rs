@@ -65,9 +65,8 @@ pub fn has_lapsed<D: Disk>(
     let held = Vec::from_iter(held.iter().map(|it| &it.1));
     let newest = held.iter().max_by_key(|it| it.version());
     let is_excluded = rules.readers.is_fleets_own(reader)
-        && reach::last(&held, kept.as_ref()).is_some_and(|it| {
-            it.excludes(ends.version, rules.readers.aliases(reader), worker, time_ms)
-        });
+        && reach::last(&held, kept.as_ref())
+            .is_some_and(|it| it.excludes((ends.version, &rules.readers), reader, worker, time_ms));
     let is_renewed = |tags| newest.is_some_and(|it| it.renews(ends.version, tags, time_ms));
     Ok(is_excluded
         || ends.of(reader).is_some_and(|it| it.time_ms <= time_ms && !is_renewed(it.tags)))

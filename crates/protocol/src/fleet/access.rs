@@ -55,12 +55,17 @@ impl<'a> Access<'a> {
         (!tasks.is_empty()).then(|| tasks.into_iter().collect())
     }
 
-    /// When a person's last grant on each worker ends. `None` is for all workers, or for never.
+    /// When a person's last grant on each worker or pool ends. `None` is for all workers, or for never.
     pub(super) fn workers_of(&self, person: &str) -> BTreeMap<Option<&'a str>, Option<u64>> {
         let mut ends = BTreeMap::new();
         for grant in self.held_by(person) {
-            let end = ends.entry(grant.worker.as_deref()).or_insert(grant.expires_ms);
-            *end = end.zip(grant.expires_ms).map(|(a, b)| a.max(b));
+            let pools = self.pools.iter().filter(|(_, members)| {
+                grant.worker.as_ref().is_some_and(|name| members.contains(name))
+            });
+            for worker in pools.map(|(&pool, _)| Some(pool)).chain([grant.worker.as_deref()]) {
+                let end = ends.entry(worker).or_insert(grant.expires_ms);
+                *end = end.zip(grant.expires_ms).map(|(a, b)| a.max(b));
+            }
         }
         ends
     }

@@ -7,7 +7,7 @@ use super::{
     Access, Admin, Change, Entry, Fact, FactId, GrantTag, Kind, MAX_BULLETIN_BYTES, Party, Roster,
     admin, appointment::Rank, entry::Signed, history::History, state::State,
 };
-use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec};
+use crate::{Address, Hash, Identity, Label, Rng, Secret, cipher::Cipher, codec, policy::Readers};
 use minicbor::{Decode, Encode, bytes::ByteVec};
 use std::collections::{BTreeMap, HashSet};
 
@@ -194,13 +194,23 @@ impl Bulletin {
         self.claims().is_some_and(|it| it.reach.is_some())
     }
 
-    /// Whether it is later than that version, and leaves the reader no grant on that worker at that time.
-    pub fn excludes(&self, version: u64, reader: Aliases, worker: Address, time_ms: u64) -> bool {
+    /// Whether it is later than that version, and leaves the reader no grant at that time on that
+    /// worker, or on a pool [through](Aliases::through) which its policy lets them read.
+    pub fn excludes(
+        &self,
+        (version, readers): (u64, &Readers),
+        reader: Address,
+        worker: Address,
+        time_ms: u64,
+    ) -> bool {
         let reach = self.claims().filter(|it| it.version > version).and_then(|it| it.reach);
-        let workers = reader.0.iter().rev().find_map(|alias| reach.as_ref()?.get(alias));
-        let covers = |(on, end): &Reach| {
-            on.is_none_or(|it| it == start_of(worker)) && end.is_none_or(|it| time_ms < it)
-        };
+        let aliases = readers.aliases(reader).0;
+        let workers = aliases.iter().rev().find_map(|alias| reach.as_ref()?.get(alias));
+        let clearance = readers.clearance(reader);
+        let is_through = |on| clearance.as_ref().is_some_and(|it| it.covers(&[pool_audience(on)]));
+        let is_meant = |on| on == start_of(worker) || is_through(on);
+        let covers =
+            |(on, end): &Reach| on.is_none_or(is_meant) && end.is_none_or(|it| time_ms < it);
         workers.is_some_and(|it| !it.iter().any(covers))
     }
 
@@ -247,7 +257,12 @@ impl Aliases {
         Some(Address(alias.0.map(|byte| !byte)))
     }
 
-    /// Any other audience is a keyed hash or a constant, and so is in no bulletin.
+    /// The audience of those who read a member's results by their grant on this pool. No blob names it.
+    pub fn through(pool: Address) -> Address {
+        pool_audience(start_of(pool))
+    }
+
+    /// Any other audience is a hash or a constant, and so is in no bulletin.
     pub(crate) fn in_policy(reader: Address, last_audience: Option<[u8; 8]>) -> Self {
         let own = start_of(reader);
         Self([own, last_audience.map_or(own, |it| !u64::from_be_bytes(it))])
@@ -337,6 +352,10 @@ fn reach(roster: &Roster) -> BTreeMap<u64, Vec<Reach>> {
     let mut room = MAX_REACH;
     people.retain(|(_, own)| room.checked_sub(1 + own.len()).map(|it| room = it).is_some());
     people.into_iter().collect()
+}
+
+fn pool_audience(start: u64) -> Address {
+    Address(Hash::labelled("sealrun/1/audience/through", &[&start.to_be_bytes()]).0)
 }
 
 fn start_of(address: Address) -> u64 {

@@ -5,13 +5,15 @@
 use crate::state::State;
 use sealrun_protocol::{
     Address,
-    fleet::{Access, Kind, Roster},
+    fleet::{Access, Aliases, Kind, Roster},
     policy::End,
 };
 use std::collections::BTreeSet;
 
 pub struct PoolUser {
     pub address: Address,
+    /// See [`Aliases::audience`].
+    pub alias: Option<Address>,
     /// On this member.
     pub name: String,
     pub pool: Address,
@@ -43,6 +45,7 @@ impl State {
                 let end = last.expires_ms.map(|time_ms| End { time_ms, tags });
                 end.is_none_or(|it| it.time_ms > self.clock.time_ms()).then(|| PoolUser {
                     address,
+                    alias: Aliases::audience(address, person),
                     name: account.name.clone(),
                     pool,
                     end,

@@ -237,10 +237,25 @@ impl<D: Disk> Worker<D> {
                 readers.insert(grant.address, audience);
             }
         }
-        for PoolUser { address, name, pool, .. } in &self.policy.pool_users {
+        let mut aliases = BTreeMap::new();
+        for PoolUser { address, alias, name, pool, .. } in &self.policy.pool_users {
             readers.insert(*address, self.audience_in_pool(*pool, name));
+            readers.insert(*address, Aliases::through(*pool));
+            aliases.insert(*address, *alias);
+        }
+        for (address, alias) in aliases {
+            readers.insert(address, Aliases::FLEETS_OWN);
+            alias.into_iter().for_each(|last| readers.insert(address, last));
         }
         readers
+    }
+
+    /// Whether the job's user may read it by a pool's grant alone.
+    pub(super) fn is_read_through_pool(&self, job: &JobId) -> bool {
+        let grant = self.state.jobs.get(job).and_then(|it| self.state.grants.get(&it.grant));
+        grant.zip(self.state.pools.children.get(job)).is_some_and(|(grant, parent)| {
+            self.policy.pool_users.iter().any(|it| it.pool == parent.pool && it.name == grant.name)
+        })
     }
 
     fn regrants(&self) -> Regrants {

@@ -55,8 +55,8 @@ impl<D: Disk> Worker<D> {
                 roster.is_left_out() || roster.party(own.party).is_some_and(|it| !it.is_live())
             });
         let jobs = self.state.jobs.iter().take_while(|_| is_removed);
-        jobs.filter(|(job, known)| known.is_uncollected() && self.state.user_of(job).is_none())
-            .count()
+        let has_user = |job| self.state.user_of(job).is_some() || self.is_read_through_pool(job);
+        jobs.filter(|(job, known)| known.is_uncollected() && !has_user(job)).count()
     }
 
     fn is_kept(&self, job: &JobId, known: &Job) -> bool {
