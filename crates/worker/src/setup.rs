@@ -122,7 +122,7 @@ pub fn release(dir: &Path) -> Result<Vec<Address>> {
     if dir.join(POOLS).exists() {
         for pool in fs::read_dir(dir.join(POOLS))? {
             let pool = pool?.path();
-            if pool.join(JOURNAL).exists() {
+            if [JOURNAL, IDENTITY].iter().all(|name| pool.join(name).exists()) {
                 release(&pool)?;
             }
         }

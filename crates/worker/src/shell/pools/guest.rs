@@ -31,7 +31,7 @@ impl Guest {
         tokio::select! {
             () = self.clone().keep_serving(key.subscribe()) => {}
             _ = async {
-                tokio::join!(self.clone().keep_reporting(&key), self.clone().obey_dismissals());
+                tokio::join!(self.clone().keep_reporting(&key), self.clone().obey_dismissals(&key));
                 pending::<()>().await
             } => {}
         }
@@ -122,11 +122,17 @@ impl Guest {
         }
     }
 
-    /// Stops a running copy once other machines host it.
-    async fn obey_dismissals(mut self) {
+    /// Stops a running copy once other machines host it, and deletes its key.
+    async fn obey_dismissals(mut self, key: &watch::Sender<Option<StandbyKey>>) {
         while self.orders.wait_for(|all| !all.contains_key(&self.dir)).await.is_ok() {
             if let Err(error) = stop(&self.dir, RunningTasks::Leave).await {
                 tracing::debug!("cannot stop a pool that has moved: {error:#}");
+            }
+            if !self.orders.borrow().contains_key(&self.dir) {
+                key.send_replace(None);
+                if let Err(error) = standby::forget_key(&self.dir, false) {
+                    tracing::error!("cannot remove the key in {}: {error}", self.dir.display());
+                }
             }
             if self.orders.wait_for(|all| all.contains_key(&self.dir)).await.is_err() {
                 return;

@@ -43,7 +43,8 @@ impl Pools {
         let dir = host.join(setup::POOLS).join(&id);
         if duty == Duty::None {
             self.orders.send_modify(|all| drop(all.remove(&dir)));
-            return standby::forget_key(&dir).context("cannot remove a pool's key");
+            let may_be_running = self.started.contains(&dir);
+            return standby::forget_key(&dir, may_be_running).context("cannot remove a pool's key");
         }
         self.orders.send_modify(|all| drop(all.insert(dir.clone(), hosting)));
         if duty == Duty::Shared && !std::mem::replace(&mut self.has_mirror, true) {

@@ -24,11 +24,13 @@ pub fn saved_key(dir: &Path) -> Option<StandbyKey> {
     (checksum(&key) == sum).then_some(key)
 }
 
-pub fn forget_key(dir: &Path) -> io::Result<()> {
-    match fs::remove_file(dir.join(KEY)) {
+/// A copy that may be running needs its identity to be stopped. The journal stays, but is sealed.
+pub fn forget_key(dir: &Path, may_be_running: bool) -> io::Result<()> {
+    let mut names = [KEY].into_iter().chain((!may_be_running).then_some(setup::IDENTITY));
+    names.try_for_each(|name| match fs::remove_file(dir.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
-    }
+    })
 }
 
 /// Returns when it is time to take over.
