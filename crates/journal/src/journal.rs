@@ -168,9 +168,10 @@ impl<D: Disk> Journal<D> {
         self.log.was_behind()
     }
 
-    /// Whether it [was behind](Self::was_behind) because this disk is new, damaged or old.
+    /// Whether it [was behind](Self::was_behind) because this disk is new, damaged or old. A
+    /// standby's is always behind, and its pinned mirrors vouch for the log.
     pub fn went_back(&self) -> bool {
-        self.log.went_back()
+        self.log.went_back() && self.log.manifest().is_none_or(|it| it.pins.is_none())
     }
 
     /// While set, an entry is synced here before it is sent, so no power cut leaves this disk behind.

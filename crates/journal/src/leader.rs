@@ -295,8 +295,11 @@ impl Leader {
 
     fn repin<D: Disk>(&self, committed: u64, log: &mut Log<D>, mirrors: &Mirrors) {
         let seq = log.manifest_seq();
-        let may_pin = |member: &Member| committed.min(self.counted(member, mirrors)) >= seq;
-        if let Some(next) = log.manifest().and_then(|it| it.repinned(mirrors, may_pin)) {
+        let Some(manifest) = log.manifest() else { return };
+        let has_cancels = || !mirrors.left.is_unrecorded && mirrors.has_read_left(manifest, seq);
+        let may_pin =
+            |member: &Member| committed.min(self.counted(member, mirrors)) >= seq && has_cancels();
+        if let Some(next) = manifest.repinned(mirrors, may_pin) {
             log.append_manifest(self.term(), next);
         }
     }

@@ -6,6 +6,7 @@
 //! journal/three-coordinators.md.
 
 use crate::{
+    Gap,
     manifest::{Manifest, Member},
     mirrors::{Mirrors, has_majority},
 };
@@ -52,14 +53,19 @@ impl Manifest {
             || self.members.iter().all(|it| agrees(it) || mirrors.is_gone(it))
     }
 
+    /// What standbys have committed was said in this worker's name, as much as its own entries.
+    pub fn gap_for_all_copies(&self) -> Option<Gap> {
+        self.gap.map(|gap| if self.pins.is_some() { gap.max(Gap::Own) } else { gap })
+    }
+
     pub fn is_pinned(&self, mirror: Address, mirrors: &Mirrors) -> bool {
         let known = self.pins.as_ref().zip(mirrors.peers.state(mirror));
         known
             .is_some_and(|(all, state)| all.get(&mirror).copied().unwrap_or_default().counts(state))
     }
 
-    /// The next manifest, if a pin is due to change. `may_pin` says that this one is committed, and
-    /// that the member holds it.
+    /// The next manifest, if a pin is due to change. `may_pin` says that this one is committed, that
+    /// the member holds it, and that the log has every left cancel which the member may have lost.
     pub fn repinned(&self, mirrors: &Mirrors, may_pin: impl Fn(&Member) -> bool) -> Option<Self> {
         let next = |pins: &Pins, member: &Member| {
             let pin = pins.get(&member.address).copied().unwrap_or_default();
@@ -94,6 +100,15 @@ mod tests {
         assert_eq!(between.next(&new, false), between);
         let after = between.next(&new, true);
         assert!(!after.counts(&old) && after.counts(&new));
+    }
+
+    #[test]
+    fn a_gap_in_a_shared_log_is_never_only_a_strangers() {
+        let alone = Manifest { gap: Some(Gap::Foreign), ..Manifest::default() };
+        let shared = Manifest { pins: Some(Pins::new()), ..alone.clone() };
+        assert_eq!(alone.gap_for_all_copies(), Some(Gap::Foreign));
+        assert_eq!(shared.gap_for_all_copies(), Some(Gap::Own));
+        assert_eq!(Manifest { gap: None, ..shared }.gap_for_all_copies(), None);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use sealrun_model::fleet::{
     STARTS_ONCE,
-    standbys::{Flaw, Flaw::*, Harm, Scenario},
+    standbys::{Cancel, Flaw, Flaw::*, Harm, OBEYS_CANCELS, Scenario},
 };
 use sealrun_model::search::{prove, violation};
 
@@ -11,8 +11,9 @@ fn harmed(harm: Harm) -> Scenario {
 }
 
 fn search(scenario: Scenario, flaws: &[Flaw]) {
+    let promise = if scenario.cancel.is_some() { OBEYS_CANCELS } else { STARTS_ONCE };
     for flaw in flaws.iter().copied().map(Some) {
-        let trace = violation(Scenario { flaw, ..scenario }, STARTS_ONCE);
+        let trace = violation(Scenario { flaw, ..scenario }, promise);
         assert!(trace.is_some(), "{flaw:?} should fail");
         println!("{flaw:?}: {trace:?}");
     }
@@ -35,6 +36,25 @@ fn a_lying_relay_cannot_take_back_a_journal_that_has_left_it() {
     search(Scenario { leaves_a_lying_relay: true, ..sizes }, &[NoFloor, KeyBeforeTheCommit]);
 }
 
+#[test]
+fn a_copy_whose_own_disk_went_back_needs_only_two_pinned_mirrors() {
+    search(harmed(Harm::RestoreWithItsCopy), &[VotesIgnorePins]);
+}
+
+#[test]
+fn a_restore_that_passes_for_a_reboot_hides_no_left_cancel() {
+    let scenario = Scenario { cancel: Some(Cancel::BeforeAnyClone), ..harmed(Harm::Restore) };
+    search(scenario, &[ReadsIgnorePins, PinsBeforeTheRead]);
+}
+
+/// docs/known-issues.md states both.
+#[test]
+fn pins_see_neither_restored_memory_nor_a_cancel_that_is_left_beside_a_clone() {
+    assert!(violation(harmed(Harm::RestoreWithMemory), STARTS_ONCE).is_some());
+    let scenario = Scenario { cancel: Some(Cancel::AtAnyTime), ..harmed(Harm::Clone) };
+    assert!(violation(scenario, OBEYS_CANCELS).is_some());
+}
+
 mod large {
     use super::*;
 
@@ -45,5 +65,13 @@ mod large {
             search(Scenario { takeovers: 2, ..harmed(harm) }, &[]);
         }
         search(Scenario { reboots: 1, ..harmed(Harm::Restore) }, &[]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_left_cancel_outlasts_a_clone_or_a_restored_copy() {
+        for harm in [Harm::RestoreWithItsCopy, Harm::Clone] {
+            search(Scenario { cancel: Some(Cancel::BeforeAnyClone), ..harmed(harm) }, &[]);
+        }
     }
 }

@@ -17,7 +17,7 @@ const SPACE_RETRY: Duration = Duration::from_millis(500);
 impl<D: Disk> Journal<D> {
     /// Whether it has had to lead a log that may lack entries which were once committed.
     pub fn gap(&self) -> Option<Gap> {
-        self.log.manifest()?.gap
+        self.log.manifest()?.gap_for_all_copies()
     }
 
     /// What it waits for, while a mirror that has rebooted may have forgotten a left cancel or another

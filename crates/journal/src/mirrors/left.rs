@@ -81,7 +81,9 @@ impl Mirrors {
         {
             return false;
         }
-        !set.iter().any(|mirror| self.is_unread(mirror)) || has_majority(set, is_read)
+        let is_read_on_most =
+            || !set.iter().any(|mirror| self.is_unread(mirror)) || has_majority(set, is_read);
+        is_read_on_most() && manifest.satisfies_pins(self, is_read)
     }
 
     /// Why a majority may lack a cancel that was confirmed. Bringing a mirror's log level gives it

@@ -71,7 +71,8 @@ impl<D: Disk> Worker<D> {
 
     /// Call it while serving, once nothing is left to bring from [the last](Self::run_folder).
     pub fn set_run_folder(&mut self, path: &str) -> Result {
-        if self.run_folder() == Some(path) {
+        // A pool has no output, and its next copy may run on another host.
+        if self.run_folder() == Some(path) || self.config.is_pool() {
             Ok(())
         } else {
             self.record(Record::RunFolder(path.into()))

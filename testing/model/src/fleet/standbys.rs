@@ -4,10 +4,14 @@
 //! no fault, and the mirrors are workstations that reboot. An election is one step, and so is bringing
 //! a mirror level, since the journal's model has their messages. A disk that is lost is a mirror that
 //! takes no more steps.
+//!
+//! The journal may be a pool's, on whose mirrors a user leaves a cancel. That is one step too.
 
 use super::{STARTS_ONCE, only_if};
 use arrayvec::ArrayVec;
 use stateright::{Model, Property};
+
+pub const OBEYS_CANCELS: &str = "no job starts whose cancel was left before";
 
 const SEATS: usize = 3;
 /// A second machine that answers for the first seat.
@@ -29,6 +33,7 @@ pub struct Scenario {
     /// Whether the journal begins on the relay's mirrors, which confirm whatever they are asked.
     pub leaves_a_lying_relay: bool,
     pub harm: Option<Harm>,
+    pub cancel: Option<Cancel>,
     pub flaw: Option<Flaw>,
 }
 
@@ -36,7 +41,19 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
     Restore,
+    /// The first copy's own log goes back with it, and so is no witness against its mirror.
+    RestoreWithItsCopy,
+    /// The mirror keeps its boot, so nothing shows that it has gone back. No rule withstands that.
+    RestoreWithMemory,
     Clone,
+}
+
+/// When a user may leave a cancel, if no copy has begun to start the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cancel {
+    BeforeAnyClone,
+    /// The user may then reach a machine while the leader reaches its clone. No rule withstands that.
+    AtAnyTime,
 }
 
 /// A simpler rule, which the model must show to be wrong.
@@ -52,6 +69,10 @@ pub enum Flaw {
     PinsBeforeTheCommit,
     VotesIgnorePins,
     CommitsIgnorePins,
+    /// Any two mirrors show that no cancel has been left, as for a worker.
+    ReadsIgnorePins,
+    /// A seat is pinned again before the log has the cancels that it may have lost.
+    PinsBeforeTheRead,
     /// A standby leads whatever log it is shown.
     NoFloor,
     /// A standby gets the key as soon as the move is in the log.
@@ -78,6 +99,13 @@ pub enum Step {
         copy: usize,
         mirror: usize,
     },
+    /// On two mirrors, with one bit for each.
+    LeaveCancel(u8),
+    /// A copy fetches the cancel from a mirror, and records it.
+    Read {
+        copy: usize,
+        mirror: usize,
+    },
     Repin(usize),
     Spend(usize),
     /// It answers the worker, which starts the job.
@@ -93,7 +121,9 @@ pub struct World {
     copies: [Copy; COPIES],
     /// The standby has the key, and leads no log that is behind this.
     floor: Option<(u8, usize)>,
-    snapshot: Option<Mirror>,
+    /// With the first copy's log, if that goes back too.
+    snapshot: Option<(Mirror, Option<Log>)>,
+    is_cancel_left: bool,
     is_harmed: bool,
     terms: u8,
     boots: u8,
@@ -107,6 +137,8 @@ struct Entry {
     pins: Option<Pins>,
     /// The key has been spent by this entry, or by an earlier one.
     is_spent: bool,
+    /// Likewise.
+    is_cancelled: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -114,6 +146,7 @@ struct Mirror {
     term: u8,
     log: Log,
     boot: Boot,
+    has_cancel: bool,
     /// Only [`Flaw::HearsAllOnce`] looks at it.
     doubts: bool,
 }
@@ -128,6 +161,8 @@ struct Copy {
 struct Lead {
     /// Each seat's last reply: its boot, and how much of this log it holds.
     replies: [Option<(Boot, u8)>; SEATS],
+    /// The seats whose last replies showed the cancel.
+    unread: [bool; SEATS],
     /// How long the log was with its own spend, until it has answered.
     owes: Option<u8>,
     /// For [`Flaw::HearsAllOnce`]: the seats that have not replied since another's new doubt.
@@ -162,6 +197,16 @@ impl Copy {
         only_if(pins.is_none_or(|pins| rules.is_quorum(pins, holders, Flaw::CommitsIgnorePins)))
     }
 
+    /// Whether it has found any cancel that was left before the log had this length.
+    fn has_read(&self, length: u8, rules: &Scenario) -> bool {
+        let (Some(lead), Some(last)) = (self.lead, self.log.last()) else { return false };
+        let read = std::array::from_fn(|seat| {
+            Some(lead.replies[seat].filter(|it| it.1 >= length && !lead.unread[seat])?.0)
+        });
+        last.is_cancelled
+            || last.pins.is_none_or(|pins| rules.is_quorum(pins, read, Flaw::ReadsIgnorePins))
+    }
+
     fn append(&mut self, rules: &Scenario, change: impl FnOnce(&mut Entry)) -> Option<()> {
         let mut next = *self.log.last()?;
         change(&mut next);
@@ -173,6 +218,8 @@ impl Copy {
         let (mut pins, length) = (self.log.last()?.pins?, self.log.len() as u8);
         let may_pin =
             self.has_committed(length, rules).is_some() || rules.has(Flaw::PinsBeforeTheCommit);
+        let may_pin =
+            may_pin && (self.has_read(length, rules) || rules.has(Flaw::PinsBeforeTheRead));
         for (pin, reply) in pins.iter_mut().zip(self.lead?.replies) {
             *pin = match (*pin, reply) {
                 (_, Some((boot, _))) if may_pin && rules.has(Flaw::PinsInOneStep) => Some(boot),
@@ -216,6 +263,9 @@ impl World {
             Step::Elect { copy, voters } => self.elect(copy, voters, rules)?,
             Step::Send { copy, mirror } => {
                 let (seat, mirror) = (mirror % SEATS, &mut self.mirrors[mirror]);
+                let own = &self.copies[copy];
+                let is_answered = own.log.last()?.is_cancelled
+                    && own.has_committed(own.log.len() as u8, rules).is_some();
                 let Copy { log, lead: Some(lead) } = &mut self.copies[copy] else { return None };
                 only_if(mirror.term <= end(log).0)?;
                 if mirror.doubts && lead.replies[seat].is_none_or(|it| it.0 != mirror.boot) {
@@ -225,6 +275,13 @@ impl World {
                 mirror.doubts &= lead.unheard != 0;
                 (mirror.term, mirror.log) = (end(log).0, log.clone());
                 lead.replies[seat] = Some((mirror.boot, log.len() as u8));
+                mirror.has_cancel &= !is_answered;
+                lead.unread[seat] = mirror.has_cancel;
+            }
+            Step::LeaveCancel(holders) => self.leave_cancel(holders, rules)?,
+            Step::Read { copy, mirror } => {
+                only_if(self.mirrors[mirror].has_cancel)?;
+                self.copies[copy].append(rules, |it| it.is_cancelled = true)?;
             }
             Step::Repin(copy) => self.copies[copy].repin(rules)?,
             Step::Spend(copy) => {
@@ -236,25 +293,46 @@ impl World {
                 let copy = &mut self.copies[copy];
                 let length = copy.lead.as_mut().filter(|it| it.unheard == 0)?.owes.take()?;
                 copy.has_committed(length, rules)?;
+                only_if(copy.has_read(length, rules) && !copy.log.last()?.is_cancelled)?;
                 self.starts += 1;
             }
             Step::Reboot(at) => {
-                only_if(self.boots - u8::from(self.is_harmed) < rules.reboots)?;
+                only_if(self.boots < rules.reboots + u8::from(self.is_harmed))?;
                 self.boot(at, rules);
             }
             Step::Snapshot => {
                 only_if(rules.harm.is_some() && !self.is_harmed && self.snapshot.is_none())?;
-                self.snapshot = Some(self.mirrors[0].clone());
+                let has_copy = rules.harm == Some(Harm::RestoreWithItsCopy);
+                let log = has_copy.then(|| self.copies[0].log.clone());
+                self.snapshot = Some((self.mirrors[0].clone(), log));
             }
             Step::UseSnapshot => {
-                self.mirrors.push(self.snapshot.take()?);
-                if rules.harm == Some(Harm::Restore) {
+                let (mirror, log) = self.snapshot.take()?;
+                if let Some(log) = log {
+                    self.copies[0] = Copy { log, lead: None };
+                }
+                self.mirrors.push(mirror);
+                if rules.harm != Some(Harm::Clone) {
                     self.mirrors.swap_remove(0);
                 }
+                if rules.harm != Some(Harm::RestoreWithMemory) {
+                    self.boot(if rules.harm == Some(Harm::Clone) { CLONE } else { 0 }, rules);
+                }
                 self.is_harmed = true;
-                self.boot(if rules.harm == Some(Harm::Clone) { CLONE } else { 0 }, rules);
             }
         }
+        Some(())
+    }
+
+    fn leave_cancel(&mut self, holders: u8, rules: &Scenario) -> Option<()> {
+        let has_begun = self.copies.iter().any(|it| it.lead.is_some_and(|it| it.owes.is_some()));
+        only_if(!self.is_cancel_left && !has_begun && self.starts == 0)?;
+        only_if(rules.cancel? == Cancel::AtAnyTime || self.mirrors.len() == SEATS)?;
+        only_if(holders.count_ones() == 2 && holders != 1 | 1 << CLONE)?;
+        for (at, mirror) in self.mirrors.iter_mut().enumerate() {
+            mirror.has_cancel = holders & 1 << at != 0;
+        }
+        self.is_cancel_left = true;
         Some(())
     }
 
@@ -289,7 +367,7 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<World> {
         let pins = (!self.leaves_a_lying_relay).then_some([Some(0); SEATS]);
-        let log = Log::from_iter([Entry { term: 0, pins, is_spent: false }]);
+        let log = Log::from_iter([Entry { term: 0, pins, is_spent: false, is_cancelled: false }]);
         let mirror = Mirror { log: log.clone(), ..Mirror::default() };
         vec![World {
             mirrors: std::iter::repeat_n(mirror, SEATS).collect(),
@@ -304,11 +382,16 @@ impl Model for Scenario {
         let mirrors = 0..world.mirrors.len();
         steps.extend([Move, Tear, GiveKey, Snapshot, UseSnapshot]);
         steps.extend(mirrors.clone().map(Reboot));
+        steps.extend((0..1 << mirrors.end).map(LeaveCancel));
         for copy in 0..COPIES {
             steps.extend([Repin(copy), Spend(copy), Grant(copy)]);
             steps.extend((0..1 << mirrors.end).map(|voters| Elect { copy, voters }));
             for mirror in mirrors.clone() {
-                steps.extend([Follow { copy, mirror }, Send { copy, mirror }]);
+                steps.extend([
+                    Follow { copy, mirror },
+                    Send { copy, mirror },
+                    Read { copy, mirror },
+                ]);
             }
         }
     }
@@ -323,6 +406,7 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(STARTS_ONCE, |_, world: &World| world.starts <= 1),
+            Property::always(OBEYS_CANCELS, |_, it: &World| !it.is_cancel_left || it.starts == 0),
             Property::sometimes(
                 "the standby commits a spend without one machine, and with one that has rebooted",
                 |rules: &Self, world: &World| {

@@ -21,6 +21,8 @@ pub struct Net {
     pub mirrors: Vec<MirrorInfo>,
     /// Nothing passes between these machines.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Of what this machine sends, only the datagrams with no data arrive.
+    pub sends_no_data: Option<usize>,
     pub loss_percent: usize,
     connections: u64,
 }
@@ -85,6 +87,10 @@ impl Net {
     fn deliver(&mut self, sender: u64, to: u64, event: LinkEvent, dice: &mut Dice) {
         let from = self.processes[&sender].machine;
         let Some(process) = self.processes.get_mut(&to) else { return };
+        let has_data = matches!(&event, LinkEvent::Delivery(it) if !it.data.is_empty());
+        if has_data && self.sends_no_data == Some(from) {
+            return;
+        }
         if self.cuts.contains(&(from, process.machine)) || dice.percent(self.loss_percent) {
             return;
         }

@@ -57,6 +57,52 @@ impl Lab {
 }
 
 #[test]
+fn two_hosts_go_on_with_no_word_from_the_third() {
+    told(|lab| {
+        lab.share()?;
+        lab.lose_a_machine()?;
+        lab.calm()?;
+        let coordinator = lab.coordinator();
+        lab.site.cut_power(lab.site.leader(coordinator).expect("it runs"));
+        lab.spend_a_key().map(drop)
+    });
+}
+
+#[test]
+fn a_restored_host_hides_no_left_cancel() {
+    told(|lab| {
+        lab.share()?;
+        INSTRUMENTS.into_iter().for_each(|at| lab.site.stop(at, |_| true));
+        lab.pass(A_WHILE)?;
+        let (key, pool, starts) = (lab.new_key(), lab.pool, lab.site.starts.len());
+        let job = lab.user().submit(pool, "quick", &key);
+        lab.pass(A_WHILE)?;
+        lab.hosts.into_iter().for_each(|at| lab.site.stop(at, |role| role == Role::Guest(pool)));
+        let (snapshot, cancel) =
+            (lab.site.machines[2].folder.snapshot(), lab.user().left_cancel(pool, job));
+        for it in lab.site.net.processes.values_mut() {
+            if it.role == Role::Mirror && [2, 3].contains(&it.machine) {
+                it.inbox.push((Duration::ZERO, cancel.clone()));
+            }
+        }
+        lab.pass(Duration::from_secs(2))?;
+        lab.site.boot_from(2, snapshot);
+        // The third host confirms entries, and goes off before it has handed the cancel over.
+        lab.site.net.sends_no_data = Some(3);
+        lab.site.start_guest(1, pool, true);
+        lab.pass(A_WHILE)?;
+        lab.site.stop(3, |_| true);
+        lab.site.net.sends_no_data = None;
+        lab.site.start_guest(1, pool, true);
+        INSTRUMENTS.into_iter().for_each(|at| lab.site.start(at));
+        lab.pass(A_WHILE)?;
+        lab.calm()?;
+        lab.user().keys.remove(&job);
+        require(lab.site.starts.len() == starts, Promise::P1, "a job ran after its cancel was left")
+    });
+}
+
+#[test]
 fn a_restored_host_elects_no_standby() {
     told(|lab| {
         lab.share()?;

@@ -43,7 +43,7 @@ impl User {
         self.workers.insert(keys.address(), Contact { keys, session, card, requests });
     }
 
-    pub fn submit(&mut self, worker: Address, task: &str, key: &str) {
+    pub fn submit(&mut self, worker: Address, task: &str, key: &str) -> JobId {
         let contact = self.workers.get_mut(&worker).expect("it has been met");
         let to = (worker, contact.card.as_ref().expect("it has shown a card"));
         let request =
@@ -52,6 +52,23 @@ impl User {
         let job = Request::id_of(&request.body);
         contact.requests.insert(job, (request, true));
         self.keys.insert(job, key.into());
+        job
+    }
+
+    /// What leaves a cancel on one of the worker's mirrors. Nobody hears the answer.
+    #[cfg(test)]
+    pub fn left_cancel(&mut self, worker: Address, job: JobId) -> LinkEvent {
+        use sealrun_protocol::{
+            left::{Cover, Item, Wish},
+            route::Delivery,
+        };
+        let (blobs, epoch, grant, keys) = Default::default();
+        let cover =
+            Cover { worker, lifetime_ms: 3_600_000, blobs, cancels: true, epoch, grant, keys };
+        let (to, wishes) = (&self.workers[&worker].keys, vec![Wish::CancelId(job)]);
+        let item = Item::new(&self.identity, to, cover, wishes, &mut self.rng).expect("sound keys");
+        let (head, data) = (Envelope::Leave.encode(), codec::encode(&item).into());
+        LinkEvent::Delivery(Delivery { from: Route::Back { node: 0, connection: 0 }, head, data })
     }
 
     pub fn ask_about_everything(&mut self) {
