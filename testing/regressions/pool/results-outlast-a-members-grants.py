@@ -25,6 +25,11 @@ def case_the_member_is_removed_and_then_retired():
         make_a_result_on_ws0(rig)
         rig.cli("fleet", "remove", "ws0", "--wait", "60s")
         need_the_result(rig)
+        stranded = rig.job("worker", "status", "--dir", "ws0").get("stranded")
+        need(stranded == 1, f"{stranded} results count as stranded, but only the member's own is")
+        rig.cli(
+            "worker", "kept", "--dir", "ws0", rig.job("status", "ws0/direct", user="bob")["job"], "--remove"
+        )
         rig.kill("ws0"), rig.start_worker("ws0")
         until(lambda: rig.cli("worker", "retire", "--dir", rig.dir / "ws0", ok=False).returncode == 0, "ws0")
         need_the_result(rig)

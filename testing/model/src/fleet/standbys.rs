@@ -197,14 +197,21 @@ impl Copy {
         only_if(pins.is_none_or(|pins| rules.is_quorum(pins, holders, Flaw::CommitsIgnorePins)))
     }
 
-    /// Whether it has found any cancel that was left before the log had this length.
+    /// Whether it has found any cancel that was left before the log had this length. A coordinator
+    /// does not look.
     fn has_read(&self, length: u8, rules: &Scenario) -> bool {
         let (Some(lead), Some(last)) = (self.lead, self.log.last()) else { return false };
         let read = std::array::from_fn(|seat| {
             Some(lead.replies[seat].filter(|it| it.1 >= length && !lead.unread[seat])?.0)
         });
-        last.is_cancelled
+        rules.cancel.is_none()
+            || last.is_cancelled
             || last.pins.is_none_or(|pins| rules.is_quorum(pins, read, Flaw::ReadsIgnorePins))
+    }
+
+    fn commits_without_one(&self, rules: &Scenario) -> Option<Lead> {
+        let lead = self.lead.filter(|it| it.replies.contains(&None))?;
+        self.has_committed(lead.owes?, rules).map(|()| lead)
     }
 
     fn append(&mut self, rules: &Scenario, change: impl FnOnce(&mut Entry)) -> Option<()> {
@@ -404,19 +411,25 @@ impl Model for Scenario {
 
     /// The promise, and then what a search must have met for its pass to count.
     fn properties(&self) -> Vec<Property<Self>> {
+        let goes_on = match self.harm {
+            Some(Harm::RestoreWithItsCopy) => Property::sometimes(
+                "the restored copy commits a spend without one machine",
+                |rules: &Self, world: &World| {
+                    world.is_harmed && world.copies[0].commits_without_one(rules).is_some()
+                },
+            ),
+            _ => Property::sometimes(
+                "the standby commits a spend without one machine, and with one that has rebooted",
+                |rules: &Self, world: &World| {
+                    let lead = world.copies[1].commits_without_one(rules);
+                    lead.is_some_and(|it| it.replies.iter().flatten().any(|it| it.0 > 0))
+                },
+            ),
+        };
         vec![
             Property::always(STARTS_ONCE, |_, world: &World| world.starts <= 1),
             Property::always(OBEYS_CANCELS, |_, it: &World| !it.is_cancel_left || it.starts == 0),
-            Property::sometimes(
-                "the standby commits a spend without one machine, and with one that has rebooted",
-                |rules: &Self, world: &World| {
-                    let standby = &world.copies[1];
-                    let Lead { replies, owes, .. } = standby.lead.unwrap_or_default();
-                    owes.and_then(|it| standby.has_committed(it, rules)).is_some()
-                        && replies.contains(&None)
-                        && replies.iter().flatten().any(|it| it.0 > 0)
-                },
-            ),
+            goes_on,
         ]
     }
 }
