@@ -123,6 +123,10 @@ impl Source {
         Self { manifest, note: None, is_whole: true, root: root.into(), shared: OnceLock::new() }
     }
 
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     /// The members that are only another name for an earlier one. It opens every file.
     pub fn further_names(&self) -> Result<impl Iterator<Item = &Entry>, Error> {
         let shared = Folder::open(&self.root).and_then(|folder| self.find_shared(&folder));

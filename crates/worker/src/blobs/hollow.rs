@@ -13,7 +13,7 @@ use std::{
 
 pub struct HollowMark(PathBuf);
 
-/// Whether the folder has the mark of any blob.
+/// Whether the folder has the mark of any blob, or of a tree.
 pub fn is_hollow(folder: &Path) -> io::Result<bool> {
     for entry in fs::read_dir(folder)? {
         if entry?.file_name().to_string_lossy().starts_with(HOLLOW_MARK) {
@@ -26,6 +26,11 @@ pub fn is_hollow(folder: &Path) -> io::Result<bool> {
 impl HollowMark {
     pub fn of(folder: &Path, blob: BlobId) -> Self {
         Self(folder.join(format!("{HOLLOW_MARK}{blob}")))
+    }
+
+    /// Nothing fills a tree's holes, so this one counts no chunks, and goes only with the folder.
+    pub fn of_tree(folder: &Path) -> Self {
+        Self(folder.join(format!("{HOLLOW_MARK}tree")))
     }
 
     pub fn chunks(&self) -> io::Result<Option<u32>> {

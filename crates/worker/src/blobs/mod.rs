@@ -12,6 +12,7 @@ mod segments;
 mod shelf;
 mod store;
 mod unpack;
+mod whole;
 
 pub use manager::{Borrow, Call, Event, Lender, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
@@ -24,6 +25,7 @@ pub use segments::{
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
 pub use unpack::{save_stored, unpack_inputs};
+pub use whole::{ReadWhole, Writes, is_loss};
 
 use sealrun_protocol::{Address, BlobId, JobId};
 use sealrun_transfer::pieces::Pieces;

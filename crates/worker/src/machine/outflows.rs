@@ -1,8 +1,8 @@
 //! Joins each job's [`Outflow`] to the journal, the blob store and the account of space.
 
 use super::{
-    Disposable, Effect, RECHECK, Result, Room, Worker, commits::Step, scheduler::Stage,
-    space::sealed,
+    Disposable, Effect, RECHECK, Result, Room, Worker, commits::Step, packing::LARGE_SHARE,
+    scheduler::Stage, space::sealed,
 };
 use crate::{
     blobs::{Call, Purpose, Worked},
@@ -129,7 +129,7 @@ impl<D: Disk> Worker<D> {
         let now = self.now.tick;
         for (job, _) in Vec::from_iter(self.outflows.first_looks.extract_if(.., |_, at| *at <= now))
         {
-            if self.scheduler.get(&job).is_some_and(|it| it.takes_trees) {
+            if self.takes_trees(job) {
                 self.outflow(job).handle_running(now);
             }
         }
@@ -169,10 +169,16 @@ impl<D: Disk> Worker<D> {
             own = own.min(self.outflows.get(job).map_or(0, Outflow::allocated));
         }
         let spare = self.room_left_with(Room::on_disk(own));
+        let others = self.taken_besides(job);
         Facts {
             now: self.now.tick,
-            spare_disk: spare.disk,
-            other_copies: self.copies_besides(job),
+            spare_disk: spare.disk.saturating_sub(others.under_way),
+            other_copies: others.copies,
+            // One segment of the largest results is more than the share.
+            lendable: match others.borrowed[1] {
+                0 => u64::MAX,
+                borrowed => LARGE_SHARE.saturating_sub(borrowed),
+            },
             spare_on_mirrors: spare.mirrors,
             promised_on_mirrors,
             are_mirrors_full: self.outflows.gives_way || self.space.are_mirrors_full(),
@@ -185,12 +191,6 @@ impl<D: Disk> Worker<D> {
     /// What the job's segments have yet to take of this disk, and cannot do without.
     pub(super) fn disk_for_segments(&self, job: JobId) -> u64 {
         self.outflows.get(job).map_or(0, |it| it.needed_disk(self.has_two_holders()))
-    }
-
-    fn copies_besides(&self, job: JobId) -> u64 {
-        let others = self.packers.keys().filter(|&&other| other != job);
-        let others = others.filter_map(|&other| self.outflows.get(other));
-        others.map(|it| it.local_bytes() + it.needed_disk(self.has_two_holders())).sum()
     }
 
     pub(super) fn has_two_holders(&self) -> bool {

@@ -9,7 +9,7 @@
 //! The job's folder is the truth, and is not touched until the outcome is committed. A segment is
 //! only a copy, so any may be given up, and its chunks sealed anew. That has one exception: a power
 //! cut can damage a folder that is not synced. So a segment that the journal names goes only once the
-//! folder is synced, and has been found to have the recorded content.
+//! folder is synced, and has been found to have the recorded content. After a failed sync, that is never.
 //!
 //! Each segment has a random salt. No ID ever comes back, so no late order to drop one can do harm.
 //!
@@ -22,7 +22,7 @@ mod storing;
 #[cfg(test)]
 mod tests;
 
-use crate::blobs::{Call, Copies, Look, SegmentOp, Worked};
+use crate::blobs::{Call, Copies, Look, ReadWhole, SegmentOp, Worked};
 use part::{Local, Part};
 use sealrun_protocol::{
     BlobId, Hash, JobId, Rng,
@@ -53,7 +53,9 @@ pub struct Outflow {
     content: Option<Hash>,
     /// The folder has been hashed since its survey, and has that content.
     is_verified: bool,
-    is_synced: bool,
+    folder: Synced,
+    /// What its copies have taken of the room that is kept for sealing on a tight disk.
+    borrowed: u64,
     /// Counts the trees that the mirrors were asked to confirm.
     round: u32,
     /// The sizes of the output, as last seen.
@@ -93,6 +95,14 @@ enum Stage {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Synced {
+    NotYet,
+    Yes,
+    /// Linux counts the pages that it could not write as clean, so a later sync proves nothing.
+    Failed,
+}
+
 /// What the worker is to do.
 #[derive(Debug)]
 pub enum Flow {
@@ -105,7 +115,7 @@ pub enum Flow {
     /// Tell the job's watchers of the segments from this one on.
     Announce(u32),
     /// Record this tree.
-    Planned(Box<Tree>),
+    Planned(ReadWhole<Box<Tree>>),
     /// A quorum has each segment of the recorded tree, so the outcome may be signed.
     Stored,
     /// The folder does not have what was surveyed or recorded.
@@ -124,6 +134,8 @@ pub struct Facts {
     pub spare_disk: u64,
     /// What other finished results have sealed beside their files, or are bound to.
     pub other_copies: u64,
+    /// What they leave of the room that is kept for sealing on a tight disk.
+    pub lendable: u64,
     pub spare_on_mirrors: u64,
     /// What this job's result was promised there.
     pub promised_on_mirrors: u64,
@@ -153,7 +165,8 @@ impl Outflow {
             is_busy: false,
             content: None,
             is_verified: false,
-            is_synced: false,
+            folder: Synced::NotYet,
+            borrowed: 0,
             round: 0,
             seen: Look::default(),
             wasted: 0,
@@ -219,8 +232,12 @@ impl Outflow {
                 (part.local, part.is_here) = (Local::Evicted, false);
             }
             Worked::Released => {}
-            Worked::Synced(Ok(())) => self.is_synced = true,
-            Worked::Planned(Err(error)) | Worked::Synced(Err(error)) => self.fail(error, now),
+            Worked::Synced(Ok(())) => self.folder = Synced::Yes,
+            Worked::Synced(Err(error)) => {
+                tracing::warn!(job = %self.job, %error, "cannot sync its output, so no segment makes way");
+                self.folder = Synced::Failed;
+            }
+            Worked::Planned(Err(error)) => self.fail(error, now),
         }
     }
 
@@ -233,6 +250,7 @@ impl Outflow {
             Stage::Idle | Stage::Stored => {}
         }
         self.drop_spent();
+        self.borrowed = self.borrowed.min(self.bytes_of(Part::takes_room));
         if matches!(self.stage, Stage::Closing { .. }) && !self.is_working() {
             self.flows.push(Flow::Closed(self.named_blobs()));
         }
@@ -273,6 +291,14 @@ impl Outflow {
     /// What its sealed copies take of this disk.
     pub fn local_bytes(&self) -> u64 {
         self.bytes_of(|part| part.is_here)
+    }
+
+    pub fn bytes_under_way(&self) -> u64 {
+        self.bytes_of(|part| matches!(part.local, Local::Sealing | Local::Refilling))
+    }
+
+    pub fn borrowed(&self) -> u64 {
+        self.borrowed
     }
 
     /// Whether this process has sealed each segment, and evicted none.
@@ -345,7 +371,7 @@ impl Outflow {
 
     /// Whether the folder could make the recorded tree's content again after a power cut.
     fn is_folder_safe(&self) -> bool {
-        self.is_verified && self.is_synced
+        self.is_verified && self.folder == Synced::Yes
     }
 
     /// Evicts the oldest copies that `may_go`, of those that a quorum has. Returns how many bytes

@@ -1,6 +1,6 @@
 //! From a task's exit until a quorum has every segment of its tree.
 
-use super::{Facts, Flow, Local, Outflow, PAUSE, Part, SEALS_AT_ONCE, Stage};
+use super::{Facts, Flow, Local, Outflow, PAUSE, Part, SEALS_AT_ONCE, Stage, Synced};
 use crate::blobs::{Call, LARGE_BYTES, Plan, Purpose, SegmentOp};
 use sealrun_protocol::limits::{CHUNK_BYTES, MAX_BLOB_BYTES, MAX_SEGMENT_BYTES};
 use std::{collections::BTreeSet, io, time::Duration};
@@ -13,7 +13,10 @@ impl Outflow {
     /// The output has been surveyed, has this many bytes, and is to be a tree.
     pub fn handle_surveyed(&mut self, bytes: u64) {
         (self.stage, self.seen.written) = (Stage::Planning, bytes);
-        (self.is_verified, self.is_synced) = (false, false);
+        self.is_verified = false;
+        if self.folder == Synced::Yes {
+            self.folder = Synced::NotYet;
+        }
         let sealed = self.unspent().filter(|it| {
             !it.awaits_sealing() && !matches!(it.local, Local::Offering | Local::Sealing)
         });
@@ -34,15 +37,19 @@ impl Outflow {
     pub(super) fn store(&mut self, facts: Facts) {
         self.wake_at =
             Some(if facts.now < self.retry_at { self.retry_at } else { facts.now + PAUSE });
+        let is_unsynced = self.folder == Synced::NotYet;
         if facts.are_mirrors_full && self.is_verified && facts.now >= self.shed_at {
-            self.make_room_on_mirrors(facts);
+            match self.is_folder_safe() {
+                true => self.make_room_on_mirrors(facts),
+                false => self.sync(),
+            }
         }
         if self.lacks_a_segment() {
             self.stage = Stage::Planning;
         }
         if facts.now < self.retry_at || facts.must_yield && self.is_folder_safe() {
         } else if self.content.is_some()
-            && !self.is_synced
+            && is_unsynced
             && (self.stage == Stage::Planning || facts.must_yield)
         {
             self.sync();
@@ -50,7 +57,7 @@ impl Outflow {
             self.seal(facts);
             // Only the folder has what a stream has yet to send. Most end too soon to be worth a sync.
             let is_streaming = self.unspent().any(|part| part.local == Local::Streaming);
-            if is_streaming && !self.is_synced && facts.now >= self.sync_at {
+            if is_streaming && facts.now >= self.sync_at {
                 self.sync();
             }
         } else if !self.is_working() {
@@ -71,7 +78,8 @@ impl Outflow {
         let mut named = BTreeSet::from_iter(&tree.segments);
         for part in &mut self.parts {
             part.is_named = named.remove(&part.segment);
-            part.is_spent |= !part.is_named;
+            // It may have the only sound copy of a chunk, until the new tree is stored.
+            part.is_spent |= !part.is_named && self.folder != Synced::Failed;
         }
         for (table, _) in tables.iter().filter(|(table, _)| named.contains(&table.segment)) {
             self.add(table.segment, Some(table.clone())).is_named = true;
@@ -79,7 +87,7 @@ impl Outflow {
         self.note_dead(tables.iter().map(|(table, dead)| (table.segment, *dead)).collect());
         (self.content, self.is_verified) = (Some(tree.content), true);
         (self.stage, self.sync_at) = (Stage::Storing { is_asked: false }, now + PAUSE);
-        self.flows.extend([Flow::Fault(None), Flow::Planned(tree.into())]);
+        self.flows.extend([Flow::Fault(None), Flow::Planned(tree.map(Box::new))]);
     }
 
     pub(super) fn changed(&mut self) {
@@ -112,7 +120,7 @@ impl Outflow {
     }
 
     fn sync(&mut self) {
-        if !self.is_busy {
+        if !self.is_busy && self.folder == Synced::NotYet {
             self.begin(SegmentOp::SyncOutput);
         }
     }
@@ -121,7 +129,7 @@ impl Outflow {
     fn budget(&self, facts: Facts) -> u64 {
         let own = self.local_bytes();
         let all = facts.spare_disk + own;
-        match self.may_evict(facts.has_two_holders) {
+        match self.may_evict(facts.has_two_holders) && self.folder != Synced::Failed {
             true => facts.room_for_copies(own).max(LARGE_BYTES).min(all),
             false => all,
         }
@@ -133,22 +141,31 @@ impl Outflow {
         let sealing = |parts: &[Part]| parts.iter().filter(|it| it.local == Local::Sealing).count();
         while let Some(next) = self.parts.iter().position(|it| it.is_named && it.awaits_sealing()) {
             // With one holder, the folder must count as the second copy, and it lacks dead bytes.
-            let (is_safe, may_evict) =
-                (self.is_folder_safe(), self.may_evict(facts.has_two_holders));
-            let may_go =
-                |part: &Part| is_safe && may_evict && (facts.has_two_holders || part.dead == 0);
-            let over = self.evict_to(budget.saturating_sub(self.parts[next].room()), may_go);
+            let (is_safe, is_tried) = (self.is_folder_safe(), self.folder != Synced::NotYet);
+            let may_evict = self.may_evict(facts.has_two_holders);
+            let may_go = |part: &Part| match facts.has_two_holders {
+                true => is_tried,
+                false => is_safe && may_evict && part.dead == 0,
+            };
+            let room = self.parts[next].room();
+            let over = self.evict_to(budget.saturating_sub(room), may_go);
             // One at a time may use the margin that is kept for this.
             let is_alone =
                 !self.is_working() && self.unspent().all(|it| it.is_kept || !it.takes_room());
             let is_evicting =
                 self.parts.iter().any(|it| it.local == Local::Evicting && !it.is_spent);
-            if over > 0 && !is_safe {
+            if over > 0 && !is_tried {
                 return self.sync();
             } else if over > 0 && !is_alone || is_evicting || sealing(&self.parts) == SEALS_AT_ONCE
             {
                 return;
             }
+            let fitting = facts.spare_disk + self.local_bytes().saturating_sub(self.borrowed);
+            let borrowed = (self.bytes_of(Part::takes_room) + room).saturating_sub(fitting);
+            if borrowed > facts.lendable {
+                return self.fail(io::ErrorKind::StorageFull.into(), facts.now);
+            }
+            self.borrowed = borrowed;
             self.flows.push(self.parts[next].seal());
         }
         let is_kept = self.parts.iter().all(|it| !it.is_named || it.is_kept);
@@ -165,7 +182,8 @@ impl Outflow {
     /// Beside one holder, this disk must have the second copy. Returns whether that is seen to.
     fn copy_early_segments(&mut self, facts: Facts) -> bool {
         let is_due = |part: &Part| part.is_named && part.is_away();
-        if self.may_evict(false) && self.bytes_of(is_due) > facts.spare_disk {
+        let may_rely_on_folder = self.may_evict(false) && self.folder != Synced::Failed;
+        if may_rely_on_folder && self.bytes_of(is_due) > facts.spare_disk {
             // The folder must count as that copy, and it lacks dead bytes.
             if !self.is_folder_safe() {
                 self.sync();

@@ -73,6 +73,12 @@ impl Chunks for Run {
     }
 }
 
+impl sealrun_worker::blobs::Writes for Run {
+    fn failed_write(&self) -> std::io::Result<Option<std::io::Error>> {
+        Ok(None)
+    }
+}
+
 impl JobFiles for Run {
     fn live(&self) -> Arc<dyn Chunks> {
         Arc::new(Self::default())
@@ -119,7 +125,7 @@ impl JobFiles for Run {
         Ok(())
     }
 
-    fn release(&self, _: &Place) -> Result<(), Error> {
+    fn release(&self, _: impl Iterator<Item = Place>) -> Result<(), Error> {
         Ok(())
     }
 }
@@ -178,7 +184,7 @@ fn pack(shelf: &Shelf, since: &mut Instant) -> Tree {
     seal(plan.tables.last().unwrap().0.clone());
     report("the plan and its pages", since);
     plan.tree.check(worker.address()).unwrap();
-    plan.tree
+    plan.tree.into_inner()
 }
 
 #[tokio::test]

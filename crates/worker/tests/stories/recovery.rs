@@ -194,6 +194,12 @@ pub enum Folder {
     Gone,
 }
 
+impl sealrun_worker::blobs::Writes for Folder {
+    fn failed_write(&self) -> io::Result<Option<io::Error>> {
+        Ok(None)
+    }
+}
+
 impl OutputDisk for Folder {
     type Error = io::Error;
 

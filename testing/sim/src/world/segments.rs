@@ -15,7 +15,7 @@ use sealrun_transfer::{
     segment::{Encrypted, Sealed, Sealer, Table},
 };
 use sealrun_worker::{
-    blobs::{Chunks, JobFiles, JobSegments, Place, SegmentOp, Worked},
+    blobs::{Chunks, JobFiles, JobSegments, Place, SegmentOp, Worked, Writes},
     machine::Tried,
 };
 use std::{
@@ -117,6 +117,12 @@ impl Chunks for FakeFiles {
     }
 }
 
+impl Writes for FakeFiles {
+    fn failed_write(&self) -> io::Result<Option<io::Error>> {
+        Ok(None)
+    }
+}
+
 impl JobFiles for FakeFiles {
     fn live(&self) -> Arc<dyn Chunks> {
         Arc::new(Self {
@@ -166,10 +172,13 @@ impl JobFiles for FakeFiles {
         self.check().map(|()| self.folder.lock().expect("no panic").1 = true)
     }
 
-    fn release(&self, place: &Place) -> Result<(), Error> {
+    fn release(&self, places: impl Iterator<Item = Place>) -> Result<(), Error> {
+        self.check()?;
         let chunks = &mut self.folder.lock().expect("no panic").0;
-        self.check()
-            .map(|()| chunks.get_mut(self.number(place)).into_iter().for_each(|it| *it = HOLE))
+        for place in places {
+            chunks.get_mut(self.number(&place)).into_iter().for_each(|it| *it = HOLE);
+        }
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The bytes of one job's output. The simulator fakes them, and runs all that is built on them.
 
+use crate::blobs::{Writes, hollow::HollowMark};
 use bytes::Bytes;
 use sealrun_archive::{At, Error, LiveFile, LiveFolder, Manifest, Source};
 use sealrun_protocol::Hash;
@@ -8,7 +9,11 @@ use sealrun_transfer::{
     pieces::Piece,
     segment::{Encrypted, Sealed, Sealer, Table},
 };
-use std::{io::ErrorKind, ops::Range, sync::Arc};
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    sync::Arc,
+};
 
 /// Where a chunk lies: in a running task's file, or else in the archive of the last survey.
 #[derive(Clone, Debug)]
@@ -30,7 +35,7 @@ pub trait Chunks: Send + Sync {
 }
 
 /// Any call may block.
-pub trait JobFiles: Chunks {
+pub trait JobFiles: Chunks + Writes {
     /// The running task's files, for a reader that outlasts this operation.
     fn live(&self) -> Arc<dyn Chunks>;
 
@@ -50,8 +55,8 @@ pub trait JobFiles: Chunks {
 
     fn sync(&self) -> Result<(), Error>;
 
-    /// Gives a surveyed chunk's blocks back.
-    fn release(&self, place: &Place) -> Result<(), Error>;
+    /// Marks the folder as hollow, and gives these surveyed chunks' blocks back.
+    fn release(&self, places: impl Iterator<Item = Place>) -> Result<(), Error>;
 }
 
 pub struct RealFiles {
@@ -94,6 +99,12 @@ impl Chunks for RealFiles {
     }
 }
 
+impl Writes for RealFiles {
+    fn failed_write(&self) -> io::Result<Option<io::Error>> {
+        sealrun_runner::failed_write(self.source()?.root())
+    }
+}
+
 impl JobFiles for RealFiles {
     fn live(&self) -> Arc<dyn Chunks> {
         Arc::new(Self { live: self.live.clone(), surveyed: None })
@@ -122,7 +133,9 @@ impl JobFiles for RealFiles {
         self.source()?.sync()
     }
 
-    fn release(&self, place: &Place) -> Result<(), Error> {
-        self.source()?.release(place.span.clone())
+    fn release(&self, mut places: impl Iterator<Item = Place>) -> Result<(), Error> {
+        let source = self.source()?;
+        HollowMark::of_tree(source.root()).extend_to(0).at(source.root())?;
+        places.try_for_each(|place| source.release(place.span))
     }
 }

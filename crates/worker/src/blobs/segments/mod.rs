@@ -13,7 +13,7 @@ pub use scout::Look;
 pub use stream::Stream;
 pub use tables::{remove_tables, saved_tables};
 
-use super::Shelf;
+use super::{ReadWhole, Shelf};
 use plan::Hashed;
 use scout::Scout;
 use sealrun_archive::{At, Error, Source};
@@ -71,7 +71,7 @@ pub enum Worked {
     Looked(Vec<Arc<Table>>, Look),
     Cut(Option<Arc<Table>>),
     Offered(Segment),
-    /// `None` if the output is not as it was surveyed.
+    /// `None` if the output is not as it was surveyed, or the disk has dropped a write to it.
     Planned(io::Result<Option<Plan>>),
     /// False if the output lacks one of its chunks.
     Sealed(Segment, io::Result<bool>),
@@ -82,7 +82,7 @@ pub enum Worked {
 
 #[derive(Debug)]
 pub struct Plan {
-    pub tree: Tree,
+    pub tree: ReadWhole<Tree>,
     /// Those that the tree may name, each with the bytes that no file has.
     pub tables: Vec<(Arc<Table>, u64)>,
 }
@@ -103,7 +103,7 @@ struct State {
 
 /// All that it takes to make the last plan's manifest again.
 struct Planned {
-    hashed: Arc<Hashed>,
+    hashed: ReadWhole<Arc<Hashed>>,
     salt: u64,
     tables: Vec<Arc<Table>>,
     pages: Option<Segment>,
@@ -155,7 +155,7 @@ impl JobSegments {
                 let hashes = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.0);
                 let places = |hash| planned.iter().flat_map(move |it| it.hashed.places(hash));
                 // The blocks that stay go with the folder.
-                let _ = hashes.flat_map(places).try_for_each(|place| files.release(&place));
+                let _ = files.release(hashes.flat_map(places));
                 Worked::Released
             }
             SegmentOp::SyncOutput => Worked::Synced(files.sync().map_err(Into::into)),
@@ -177,7 +177,10 @@ impl JobSegments {
         let last = lock(&self.state).planned.clone();
         let hashed = match last {
             Some(last) => last.hashed.clone(),
-            None => Hashed::of(files.manifest()?, files)?.into(),
+            None => {
+                let hashed = Arc::new(Hashed::of(files.manifest()?, files)?);
+                ReadWhole::check(hashed, files).at("out")?
+            }
         };
         let mut all = hashed.tables(&self.sealer, salt, known, segment_bytes);
         let tables = all.iter().map(|(table, _)| table.clone()).collect();
@@ -185,6 +188,7 @@ impl JobSegments {
         let Draft { tree, pages, .. } = self.draft(&planned, files)?;
         planned.pages = pages.as_ref().map(|table| table.segment);
         all.extend(pages.map(|table| (table.into(), 0)));
+        let tree = planned.hashed.clone().map(|_| tree);
         lock(&self.state).planned = Some(planned.into());
         Ok(Plan { tree, tables: all })
     }

@@ -1,21 +1,23 @@
 //! What packing asks of the disk. The shell does it on threads, and the simulator fakes it.
 
 use super::{Sealed, Stored};
-use crate::blobs::{Opened, Survey, Trust};
-use sealrun_protocol::{Hash, job::Blob};
-use std::{fmt::Display, io, ops::Range};
+use crate::blobs::{Opened, ReadWhole, Survey, Trust, Writes};
+use sealrun_protocol::{
+    Hash,
+    job::{Blob, Payload},
+};
+use std::{io, ops::Range};
 
 /// One job's output, and the blob that it is sealed into. Any call may block, fail part-way and
 /// be made again. None decides anything.
-pub trait OutputDisk {
-    type Error: Into<io::Error> + Display;
+pub trait OutputDisk: Writes {
+    type Error: Into<io::Error>;
 
     /// Lists what fits in an archive, with at most `limit` bytes of contents. `None` if the folder
     /// is gone. A file with a hole that [`Self::release`] may have made is left out.
     fn survey(&self, limit: u64) -> Result<Option<Survey>, Self::Error>;
 
-    /// The hash of each chunk of what was surveyed. Here and in a survey, `InvalidData` says that
-    /// some of the output is lost.
+    /// The hash of each chunk of what was surveyed.
     fn hash(&self) -> Result<Vec<Hash>, Self::Error>;
 
     /// Finds which chunks of a blob the disk lacks. `limit` is that of the survey that it came from.
@@ -63,8 +65,9 @@ pub struct Tried {
 
 #[derive(Debug)]
 pub(super) enum Done {
-    Surveyed(Option<Survey>),
-    Hashed(Vec<Hash>),
+    /// With the survey's inline archive, if it has made one.
+    Surveyed(Option<(Survey, Option<ReadWhole<Payload>>)>),
+    Hashed(ReadWhole<Vec<Hash>>),
     Opened(Opened),
     Sealed(u32),
     Changed(u32),
@@ -77,9 +80,24 @@ pub(super) enum Done {
 
 impl DiskOp {
     pub fn perform(self, disk: &impl OutputDisk) -> Tried {
-        let result = match &self {
-            &Self::Survey { limit } => disk.survey(limit).map(Done::Surveyed),
-            Self::Hash => disk.hash().map(Done::Hashed),
+        let result = self.try_on(disk);
+        let result = result.inspect_err(|error| tracing::debug!(%error, "a disk operation failed"));
+        Tried { op: self, result }
+    }
+
+    fn try_on(&self, disk: &impl OutputDisk) -> io::Result<Done> {
+        let done = match self {
+            &Self::Survey { limit } => {
+                let check = |mut survey: Survey| {
+                    let inline = survey.inline.take().map(|it| ReadWhole::check(it, disk));
+                    io::Result::Ok((survey, inline.transpose()?))
+                };
+                let survey = disk.survey(limit).map_err(Into::into)?;
+                Ok(Done::Surveyed(survey.map(check).transpose()?))
+            }
+            Self::Hash => {
+                Ok(Done::Hashed(ReadWhole::check(disk.hash().map_err(Into::into)?, disk)?))
+            }
             Self::Open { blob, limit, trust } => disk.open(blob, *limit, *trust).map(Done::Opened),
             &Self::Seal(chunk) => disk
                 .seal(chunk)
@@ -91,7 +109,6 @@ impl DiskOp {
             Self::Prune(Stored(blob)) => disk.prune(blob.as_ref()).map(|()| Done::Pruned),
             Self::SetAside => disk.set_aside().map(|()| Done::SetAside),
         };
-        let result = result.inspect_err(|error| tracing::debug!(%error, "a disk operation failed"));
-        Tried { op: self, result: result.map_err(Into::into) }
+        done.map_err(Into::into)
     }
 }

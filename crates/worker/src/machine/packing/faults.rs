@@ -6,7 +6,7 @@ use super::{
     state::Packing,
 };
 use crate::{
-    blobs::Call,
+    blobs::{Call, is_loss},
     machine::{
         Effect, RECHECK, Result, Worker, admission::clip, commits::Step, gate::Obstacle,
         scheduler::Stage,
@@ -105,9 +105,12 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
-        if matches!(op, DiskOp::Survey { .. } | DiskOp::Hash)
-            && error.kind() == io::ErrorKind::InvalidData
-        {
+        if matches!(op, DiskOp::Survey { .. } | DiskOp::Hash) && is_loss(error) {
+            if self.has_tree(job) {
+                // Its segments may yet be whole.
+                self.mirror(job);
+                return Ok(());
+            }
             self.withhold_success(job)?;
         }
         let packer = self.packer(job);
@@ -194,8 +197,10 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn keep_instead(&mut self, job: JobId) -> Result {
         let (state, note, kept) = (State::Cancelled, GIVEN_UP.into(), Some(Kept::GivenUp));
+        // A tree that an earlier process recorded may not be stored.
+        self.outflows.tell(job, Outflow::handle_withdrawn);
         let outcome =
-            Outcome { state, note, kept, excerpt: None, ..self.outcome_so_far(job).clone() };
+            Outcome { state, note, kept, ..interrupted(self.outcome_so_far(job).clone(), "") };
         self.record_and_set_aside(job, outcome.clone(), outcome)
     }
 }

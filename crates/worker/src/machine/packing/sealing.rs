@@ -19,7 +19,7 @@ pub const SEALING_BYTES: u64 = 8 * CHUNK;
 /// The part of that for small results, so that they never wait for a large one.
 const SMALL_SHARE: u64 = CHUNK;
 /// How much of large results may be there twice. The rest is for their pieces' padding.
-const LARGE_SHARE: u64 = 4 * CHUNK;
+pub const LARGE_SHARE: u64 = 4 * CHUNK;
 
 /// Proof that these chunks and the listing are synced here and on a quorum of the mirrors, in a blob
 /// that a committed record names.

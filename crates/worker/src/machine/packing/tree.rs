@@ -2,26 +2,32 @@
 
 use super::Packing;
 use crate::{
-    blobs::{LARGE_BYTES, Survey},
+    blobs::{LARGE_BYTES, ReadWhole, Survey, Trust},
     machine::{Result, Worker, space::sealed},
     outflow::Outflow,
 };
 use sealrun_protocol::{
     JobId,
-    job::{Outcome, Payload, State},
+    job::{Outcome, Payload},
     limits::MAX_BLOB_BYTES,
     tree::Tree,
 };
 use sealrun_storage::Disk;
-use std::io;
+use std::{io, sync::LazyLock};
+
+/// `trees` or `blobs`, so that one test can take either path, whatever the size of its result.
+static FORCED: LazyLock<String> =
+    LazyLock::new(|| std::env::var("SEALRUN_TEST_RESULTS").unwrap_or_default());
 
 impl<D: Disk> Worker<D> {
-    /// A large result is a tree, unless its disk is tight. One blob can be sealed in place, which
+    /// A large result is a tree, unless its disk is tight or its user cannot read one. One blob can be sealed in place, which
     /// needs no mirror to answer. But that is not worth sending again what has left early.
     /// Beside one holder no copy can make way, so all of them must fit in the room for copies.
     pub(super) fn wants_tree(&mut self, job: JobId, len: u64) -> bool {
-        if !self.scheduler[&job].takes_trees {
+        if !self.takes_trees(job) {
             return false;
+        } else if self.is_tree_forced(job) && (len <= LARGE_BYTES || self.has_two_holders()) {
+            return true;
         } else if len <= LARGE_BYTES || len > MAX_BLOB_BYTES {
             return len > LARGE_BYTES;
         }
@@ -31,6 +37,14 @@ impl<D: Disk> Worker<D> {
             true => early.is_some() || sealed(len) <= facts.spare_disk / 2,
             false => sealed(len) <= facts.room_for_copies(early.map_or(0, Outflow::local_bytes)),
         }
+    }
+
+    pub(super) fn is_tree_forced(&self, job: JobId) -> bool {
+        *FORCED == "trees" && self.takes_trees(job)
+    }
+
+    pub(in crate::machine) fn takes_trees(&self, job: JobId) -> bool {
+        self.scheduler.get(&job).is_some_and(|it| it.takes_trees) && *FORCED != "blobs"
     }
 
     pub(super) fn has_tree(&self, job: JobId) -> bool {
@@ -44,16 +58,20 @@ impl<D: Disk> Worker<D> {
         self.space.set_promise(job, self.promise(job, self.scheduler[&job].stage()));
     }
 
-    pub(in crate::machine) fn tree_planned(&mut self, job: JobId, tree: Box<Tree>) -> Result {
+    pub(in crate::machine) fn tree_planned(
+        &mut self,
+        job: JobId,
+        tree: ReadWhole<Box<Tree>>,
+    ) -> Result {
         let Some(Packing::Flowing(survey)) = self.packers.get_mut(&job).map(|it| &mut it.state)
         else {
             return Ok(());
         };
-        match (survey.take(), Payload::Tree(tree)) {
+        match (survey.take(), tree.map(Payload::Tree)) {
             (Some(survey), payload) => self.record_payload(job, survey, payload),
             (None, payload) => self.record_output(
                 job,
-                Outcome { output: Some(payload), ..self.outcome_so_far(job).clone() },
+                Outcome { output: Some(payload.into_inner()), ..self.outcome_so_far(job).clone() },
             ),
         }
     }
@@ -63,7 +81,7 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         let outcome = self.outcome_so_far(job).clone();
-        let may_have_more = self.packer(job).inherited && outcome.state == State::Interrupted;
+        let may_have_more = self.trust(job) == Trust::Folder;
         if outcome.kept.is_none() && !may_have_more {
             self.finish(job, outcome)
         } else if self.has_two_holders() || self.outflow(job).is_all_here() {
