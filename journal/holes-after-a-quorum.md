@@ -28,6 +28,9 @@ None of the other options was built.
 A large result lies on the disk twice until it is stored, so a job that needs that room waits for the upload. On a tight disk, a client that
 fetches from the worker gets the result no faster than the mirrors do. We have not measured either.
 
+A tree's copies make way once two mirrors have them, so it is spared the first cost. With one mirror, a large result is usually one blob and
+is not. Making holes at once there would bring back the fault that this page is about, so we kept the cost.
+
 ## What is left
 
 On a tight disk, bytes are lost if the worker's folder and a quorum's copies go back together during an upload. The job is then `interrupted`, and names the file.

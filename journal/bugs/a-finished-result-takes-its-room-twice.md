@@ -6,7 +6,8 @@ A run that outgrew its `reserve` could then fail for lack of space, although it 
 **Cause.** What had not left by a task's exit was sealed beside its files, and those copies could take all the room that was promised to nobody.
 
 **Fix.** The copies of all finished results share 1/64 of that room. Beyond it, a result is stored as on a tight disk. With two holders, its folder
-is synced and each copy makes way once a quorum has it, though it may always have 16 MiB of them. With one, it becomes one blob, sealed in place.
+is synced and each copy makes way once a quorum has it, though it may always have 16 MiB of them. With one, it becomes one blob. That [stays beside its files](../holes-after-a-quorum.md#what-it-costs) while there is room,
+so with one mirror a run that outgrows its `reserve` still cannot have that room.
 
 Sealing in place is not the default, since it sends again what has left early. [Streaming](../streamed-segments.md) the rest would take no room,
 but a stream that finds changed bytes would have to lead to a new survey. That was not built.

@@ -60,8 +60,9 @@ def fill(source):
     return f"dd if=/dev/{source} of=data.bin bs=1M count=64 iflag=fullblock conv=notrunc"
 
 
-def keeps_what_the_run_wrote(first, then):
+def keeps_what_the_run_wrote(first, then, results="blobs"):
     """A backup from between those two commands stands in for the worker's disk for a moment."""
+    os.environ["SEALRUN_TEST_RESULTS"] = results
     with Rig() as rig:
         lab, site, line = rig.lab, rig.dir / "site", Line(rig)
         step = f"step() {{ touch {lab}/at-$1; until [ -e {lab}/go-$1 ]; do sleep 0.05; done; }}"

@@ -137,6 +137,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--control", action="store_true", help="leave each trigger out, so that all pass")
+    add(
+        "--results",
+        choices=["trees", "blobs"],
+        help="store every folder of output in this form, if it can be",
+    )
     add("-j", type=int, default=3 * CORES, help="the most scripts at a time")
     add("--area", action="append", choices=index.AREAS, help="run only this area's scripts")
     add("--quickest", type=int, metavar="N", help="run only the N quickest")
@@ -174,6 +179,8 @@ def main() -> int:
     if args.control:
         env["CONTROL"] = "1"
         open_bugs.clear()
+    if args.results:
+        env["SEALRUN_TEST_RESULTS"] = args.results
 
     def run(script: Script) -> Result:
         return judge(script, env, open_bugs.get(script.name), args.evidence)

@@ -58,6 +58,8 @@ def case_a_cancel_while_the_mirrors_are_full_does_not_stop_the_worker():
 
 
 def case_a_cancel_writes_back_more_than_is_free():
+    # The set-up takes the mirror's first file for all of the result, so no segment may leave early.
+    os.environ["SEALRUN_TEST_RESULTS"] = "blobs"
     attempt(has_holes=True)
 
 
