@@ -80,6 +80,9 @@ pub enum Order {
     /// Its user has this child's result, which the pool still owes for its own retention.
     #[n(7)]
     Delivered(#[n(0)] JobId),
+    /// Asks for a [`Report::Unused`], and says whether the child's job has a key.
+    #[n(8)]
+    Vouch(#[n(0)] Child, #[n(1)] bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -125,6 +128,10 @@ pub enum Report {
     /// The child's outcome follows it.
     #[n(2)]
     Lent(#[n(0)] JobId, #[n(1)] Access),
+    /// The statement that a child never started. It is committed, and no gap or reboot has since
+    /// raised a doubt that another copy of the member ran it.
+    #[n(3)]
+    Unused(#[n(0)] Signed),
 }
 
 /// What a member can take on.
@@ -147,6 +154,9 @@ pub struct Offer {
     /// What running jobs have that are not this pool's.
     #[n(6)]
     pub taken: Option<Amount>,
+    /// It can neither start nor give back a job that has a key.
+    #[n(7)]
+    pub holds_keys: bool,
 }
 
 /// What a pool knows of a member's task.
@@ -168,10 +178,10 @@ impl Child {
         JobId(id)
     }
 
-    /// The user's request, as if it had been sent to the member under this grant.
+    /// The user's request, as if it had been sent to the member under this grant. Its row is the pool's.
     pub fn as_own(&self, request: Request, grant: GrantId) -> Request {
         let Self { member: worker, epoch, deadline_ms, .. } = *self;
-        Request { worker, epoch, grant, deadline_ms, ..request }
+        Request { worker, epoch, grant, deadline_ms, row: None, ..request }
     }
 
     /// What a member calls one of a child's sources when it asks the pool for it. Its large inputs

@@ -196,7 +196,9 @@ impl<D: Disk> Worker<D> {
         self.pool.iter_mut().for_each(|it| it.dispatcher.forget(&job));
         let active = self.scheduler.remove(job);
         let (mut outcome, gap) = match outcome.started {
-            Some(false) if self.predates_gap(active.epoch) => {
+            Some(false)
+                if self.predates_gap(active.epoch) || self.is_child_in_a_gap(job, &active) =>
+            {
                 (pauses::may_have_run(outcome, Some(active.definition())), self.open_gap())
             }
             _ => (outcome, active.spans_gap),

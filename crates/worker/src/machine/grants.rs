@@ -1,6 +1,9 @@
 //! Who may run what: the owner, grants, invitations and changes of key.
 
-use super::{Result, Worker, commits::Step, ending::REVOKED, scheduler::Stage, sessions::Caller};
+use super::{
+    Result, Worker, commits::Step, ending::REVOKED, gate::Obstacle, scheduler::Stage,
+    sessions::Caller,
+};
 use crate::state::record::{Grant, Invite, Owner, Reading, Record};
 use sealrun_protocol::{
     Address, GrantId, Hash, JobId, PublicKeys, Secret,
@@ -262,7 +265,9 @@ impl<D: Disk> Worker<D> {
                     self.cancel(job, REVOKED)?
                 }
                 // A fault has kept its program back, and it cannot be recalled.
-                (Stage::Launched, _) if self.scheduler[&job].waiting.is_some() => {
+                (Stage::Launched, _)
+                    if matches!(self.scheduler[&job].waiting, Some(Obstacle::StartFault(_))) =>
+                {
                     self.cancel(job, REVOKED)?
                 }
                 _ => {}

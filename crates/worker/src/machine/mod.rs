@@ -328,8 +328,10 @@ impl<D: Disk> Worker<D> {
         self.advance_outflows()?;
         self.keep_time()?;
         self.watch_refill();
-        self.note_keyed_tasks()?;
-        self.tend_key_list()?;
+        if !self.awaits_its_tasks() {
+            self.note_keyed_tasks()?;
+            self.tend_key_list()?;
+        }
         self.join_claims()?;
         self.advance_fleet()?;
         self.watch_starts();
@@ -436,6 +438,7 @@ impl<D: Disk> Worker<D> {
         self.left.recheck();
         self.expire_uploads()?;
         self.cancel_unreleased()?;
+        self.recall_children();
         self.scheduler.recheck_faults(self.now.tick);
         self.recheck_room();
         self.measure_runs();

@@ -1,6 +1,6 @@
 //! What a pool knows of one member: how much it can take, what it holds, and what to ask it again.
 
-use super::{Event, line::Line};
+use super::{Event, Job, line::Line};
 use crate::{machine::moving_average, resources::Ledger};
 use sealrun_protocol::{
     Amount, Epoch, Hash, JobId, backoff, codec, compat,
@@ -59,6 +59,7 @@ pub struct Held {
     pub child: Child,
     pub user: String,
     pub task: String,
+    pub has_key: bool,
     pub stage: Stage,
     pub recall: Option<Recall>,
     chosen_at: Duration,
@@ -151,6 +152,18 @@ impl Member {
             && self.held_by_task.iter().filter(|it| *it.1 > 0).map(part).sum::<f64>() < FULL
     }
 
+    pub fn takes(&self, job: Job) -> bool {
+        !(job.has_key && self.offer.as_ref().is_some_and(|it| it.holds_keys))
+    }
+
+    /// A child from before a gap, the member's or the pool's, would end as interrupted instead.
+    pub fn can_give_back(&self, id: &JobId, epoch: Epoch) -> bool {
+        self.held.get(id).zip(self.offer.as_ref()).is_some_and(|(held, offer)| {
+            (held.child.parent.epoch, held.child.epoch) == (epoch, offer.epoch)
+                && !(held.has_key && offer.holds_keys)
+        })
+    }
+
     /// Those that have waited there for longer than a move would take, and have no slot to expect.
     pub fn stuck(&self, tick: Duration) -> impl Iterator<Item = (&JobId, &Held)> {
         self.held().filter(move |(_, it)| {
@@ -164,12 +177,16 @@ impl Member {
         })
     }
 
-    pub fn hold(&mut self, child: Child, (user, task): (&str, &str), tick: Duration) -> JobId {
+    pub fn hold(&mut self, child: Child, job: Job, tick: Duration) -> JobId {
+        let Job { user, task, has_key, .. } = job;
         let (id, stage, user, task) = (child.id(), Stage::Unsent, user.into(), task.to_owned());
         *self.held_by_task.entry(task.clone()).or_default() += 1;
         self.needs.get(&task).into_iter().for_each(|&size| self.ledger.add(size));
         let (chosen_at, sent_at) = (tick, tick);
-        self.held.insert(id, Held { child, user, task, stage, recall: None, chosen_at, sent_at });
+        self.held.insert(
+            id,
+            Held { child, user, task, has_key, stage, recall: None, chosen_at, sent_at },
+        );
         id
     }
 
@@ -217,7 +234,7 @@ impl Member {
     /// Takes what the member says about one child.
     pub fn handle_message(&mut self, message: WorkerMessage, tick: Duration) -> Option<Event> {
         match message {
-            WorkerMessage::Statement(signed) => self.handle_statement(&signed, tick),
+            WorkerMessage::Statement(signed) => self.handle_statement(&signed, false, tick),
             WorkerMessage::Progress(id, Progress::Running | Progress::Storing, _) => {
                 let held = self.held.get_mut(&id)?;
                 held.stage = Stage::Running;
@@ -286,7 +303,12 @@ impl Member {
         true
     }
 
-    fn handle_statement(&mut self, signed: &Signed, tick: Duration) -> Option<Event> {
+    pub fn handle_statement(
+        &mut self,
+        signed: &Signed,
+        is_vouched: bool,
+        tick: Duration,
+    ) -> Option<Event> {
         let statement = Statement::verify(signed, &mut self.line.as_mut()?.verifier).ok()?;
         let held = self.held.get_mut(&statement.job).filter(|it| it.stage > Stage::Unsent)?;
         match &statement.verdict {
@@ -313,6 +335,11 @@ impl Member {
         }
         // It is asked for again until the pool has taken it.
         (held.stage, held.sent_at) = (Stage::Accepted, tick);
+        if says_unstarted(&statement.verdict) && !is_vouched {
+            let order = Order::Vouch(held.child, held.has_key);
+            self.order(order);
+            return None;
+        }
         Some(Event::Ended(held.child.job, statement.verdict.into(), signed.digest()))
     }
 
@@ -346,6 +373,16 @@ impl Held {
             Recall::Cancel => Some(Order::Cancel(self.child)),
         }
     }
+}
+
+pub fn says_unstarted(verdict: &Verdict) -> bool {
+    let started = match verdict {
+        Verdict::Refused(..) => Some(false),
+        Verdict::Ended(outcome) => outcome.started,
+        Verdict::Expired(summary) => summary.started,
+        _ => None,
+    };
+    started == Some(false)
 }
 
 /// Jobs end at random, so this is two standard deviations of a Poisson count more than is `expected`.

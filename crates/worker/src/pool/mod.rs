@@ -10,6 +10,7 @@ mod member;
 mod placement;
 
 pub use catalogue::Catalogue;
+pub use member::says_unstarted;
 pub use placement::{Job, Unplaced};
 
 use crate::machine::StartPermit;
@@ -51,13 +52,14 @@ pub struct Dispatcher {
 
 /// Jobs go by their own IDs, and not their children's.
 pub enum Event {
-    /// Call [`Dispatcher::send`] again.
+    /// Call [`Dispatcher::send`] again, or [`Dispatcher::watch`].
     Unanswered(JobId),
     Running(JobId),
     /// In the member's words.
     Waiting(JobId, String),
     Log((JobId, Stream, u64), Vec<u8>),
-    /// The last statement about the job's present child, and its digest.
+    /// The last statement about the job's present child, and its digest. If that says that it never
+    /// started, the member has vouched for it.
     Ended(JobId, Box<Verdict>, Hash),
     Tasks(Address, Vec<Definition>),
     /// See [`Report::Keeping`].
@@ -144,13 +146,13 @@ impl Dispatcher {
             deadline_ms: offer.time_ms.saturating_add(CHILD_LIFETIME_MS),
             nonce: self.rng.u64(),
         };
-        self.placed.insert(job.id, (address, member.hold(child, (job.user, job.task), tick)));
+        self.placed.insert(job.id, (address, member.hold(child, job, tick)));
     }
 
     /// For a child that an earlier process committed.
     pub fn resume(&mut self, job: Job, child: Child, tick: Duration) {
         let member = self.members.entry(child.member).or_default();
-        let id = member.hold(child, (job.user, job.task), tick);
+        let id = member.hold(child, job, tick);
         member.note_sent(&id, tick);
         self.placed.insert(job.id, (child.member, id));
     }
@@ -170,6 +172,20 @@ impl Dispatcher {
         if let Some(child) = self.child_of(&job) {
             self.order(child.member, Order::Run(child, work.into()));
         }
+    }
+
+    /// Asks what became of the job's child, which cannot start it.
+    pub fn watch(&mut self, job: JobId) {
+        if let Some((Member { line: Some(line), .. }, id)) = self.holder(&job) {
+            line.send(ClientMessage::Watch(id, true));
+        }
+    }
+
+    /// Whether the job would return to the queue if its member gave it back. `epoch` is the pool's.
+    pub fn can_move(&self, job: &JobId, epoch: Epoch) -> bool {
+        self.placed
+            .get(job)
+            .is_some_and(|(member, id)| self.members[member].can_give_back(id, epoch))
     }
 
     pub fn cancel(&mut self, job: JobId) {
@@ -290,7 +306,7 @@ impl Dispatcher {
         let polled =
             all.filter_map(|(at, it)| it.poll(epoch, &mut self.events, tick).then_some(*at));
         let mut polled = Vec::from_iter(polled);
-        polled.iter().for_each(|&address| self.rebalance(address, tick));
+        polled.iter().for_each(|&address| self.rebalance(address, epoch, tick));
         polled.retain(|address| self.members[address].line.is_none());
         polled.into_iter().map(LinkCommand::Lookup).collect()
     }
@@ -330,6 +346,7 @@ impl Dispatcher {
                     Report::Lent(child, access) => {
                         (access.holder.address() == from).then(|| Event::Lent(child, access.into()))
                     }
+                    Report::Unused(signed) => member.handle_statement(&signed, true, tick),
                     Report::Keeping(children) => Some(Event::Keeping(from, children)),
                 },
                 message => member.handle_message(message, tick),

@@ -5,7 +5,7 @@ use super::{
     member::{Member, Recall},
 };
 use crate::resources::Host;
-use sealrun_protocol::{Address, Amount, JobId, backoff, fleet::Grant};
+use sealrun_protocol::{Address, Amount, Epoch, JobId, backoff, fleet::Grant};
 use std::{collections::BTreeMap, time::Duration};
 
 const MEMBERS_NAMED: usize = 4;
@@ -18,6 +18,7 @@ pub struct Job<'a> {
     pub id: JobId,
     pub user: &'a str,
     pub task: &'a str,
+    pub has_key: bool,
 }
 
 /// Why a job stays in the pool's queue. Its text completes "waiting for …".
@@ -54,7 +55,9 @@ struct Choice<'a> {
 impl Choice<'_> {
     fn is_open(&self) -> bool {
         let shunned_until = self.leanings.and_then(|it| it.shunned.get(&self.address));
-        self.member.has_room(self.job.task, self.tick) && shunned_until <= Some(&self.tick)
+        self.member.takes(self.job)
+            && self.member.has_room(self.job.task, self.tick)
+            && shunned_until <= Some(&self.tick)
     }
 
     fn load(&self) -> f64 {
@@ -73,7 +76,7 @@ impl Dispatcher {
         let leanings = self.leanings.get(&job.id);
         let (mut why, mut best) = (Unplaced::NoMember, None::<(f64, Address)>);
         for (address, member) in self.candidates(job) {
-            if member.slots_for(job.task, tick) > 0 {
+            if member.slots_for(job.task, tick) > 0 && member.takes(job) {
                 why = Unplaced::AllBusy;
             } else if why == Unplaced::NoMember {
                 why = Unplaced::AllAway;
@@ -138,13 +141,19 @@ impl Dispatcher {
     }
 
     /// Asks for the children back that wait on one member while another could run them.
-    pub(super) fn rebalance(&mut self, from: Address, tick: Duration) {
+    pub(super) fn rebalance(&mut self, from: Address, epoch: Epoch, tick: Duration) {
         let (member, mut recalled) = (&self.members[&from], Vec::new());
-        for (id, held) in member.stuck(tick) {
-            let job = Job { id: held.child.job, user: &held.user, task: &held.task };
+        for (id, held) in member.stuck(tick).filter(|(id, _)| member.can_give_back(id, epoch)) {
+            let job = Job {
+                id: held.child.job,
+                user: &held.user,
+                task: &held.task,
+                has_key: held.has_key,
+            };
             let is_closed = member.slots_for(job.task, tick) == 0;
             let slots = if is_closed { Member::slots_for } else { Member::free_slots };
-            let others = self.candidates(job).map(|(_, it)| slots(it, job.task, tick));
+            let others = self.candidates(job).filter(|(_, it)| it.takes(job));
+            let others = others.map(|(_, it)| slots(it, job.task, tick));
             if others.sum::<usize>() <= recalled.len() {
                 continue;
             }

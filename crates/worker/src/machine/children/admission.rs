@@ -70,8 +70,8 @@ impl<D: Disk> Worker<D> {
 
     /// Why this worker cannot say that the child's job has never started here.
     fn cannot_tell(&mut self, id: JobId, child: &Child) -> Result<Option<&'static str>> {
-        if child.epoch != self.journal.epoch() {
-            return Ok(Some("it has lost the journal that the job was sent to"));
+        if self.is_former_name(child.epoch) {
+            return Ok(Some("its journal has had a gap since the job was sent to it"));
         } else if self.may_have_dropped(id, child.deadline_ms) {
             return Ok(Some("the job is older than its records"));
         }

@@ -1,6 +1,7 @@
 //! A member's side of its pools: what it offers them, and how it takes its leave.
 
 mod admission;
+mod doubts;
 
 use super::{Mode, Result, Worker, scheduler::Stage, sessions::Caller};
 use crate::state::{
@@ -103,6 +104,7 @@ impl<D: Disk> Worker<D> {
                     self.cancel(child.id(), CANCELLED)?;
                 }
             }
+            Order::Vouch(child, has_key) => self.vouch(caller, child, has_key)?,
             Order::Collected(mut children) => {
                 children.retain(|child| self.state.pools.is_child_of(caller.user, child));
                 for child in children {
@@ -139,12 +141,12 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// A worker that is stopping keeps no child that it will not start.
+    /// A worker that is stopping keeps no child that another could start.
     pub(super) fn hand_back_if_stopping(&mut self) -> Result {
         if self.mode != Mode::Stopping || self.state.pools.children.is_empty() {
             return Ok(());
         }
-        let jobs = self.scheduler.jobs().map(|(job, _)| job);
+        let jobs = self.scheduler.jobs().filter(|(_, it)| self.can_vouch_for(it)).map(|it| it.0);
         let children = Vec::from_iter(jobs.filter(|job| self.state.pools.is_child(job)));
         children.into_iter().try_for_each(|child| self.hand_back(child))
     }
@@ -186,6 +188,7 @@ impl<D: Disk> Worker<D> {
         let gate = self.gate();
         let is_open = self.mode == Mode::Open
             && gate.of_worker().is_none()
+            && !self.state.pauses.after_gap().is_some_and(|it| it.holds_new_work())
             && self.journal.can_commit(self.now);
         let limits = self.config.tasks.iter().filter_map(|(name, task)| {
             Some((name.into(), gate.of_task(name).map(|_| 0).or(task.slots)?))
@@ -200,6 +203,7 @@ impl<D: Disk> Worker<D> {
             limits: limits.collect(),
             is_stopping: self.mode == Mode::Stopping,
             taken: others.map(|(_, share)| share.amount).reduce(Amount::plus),
+            holds_keys: self.holds_keys(),
         }
     }
 

@@ -85,6 +85,11 @@ impl Claims {
         Some(&self.view.as_ref()?.host.name)
     }
 
+    /// A pool's tasks change with no change of its settings.
+    pub fn doubt_tasks(&mut self) {
+        self.tags.revision = None;
+    }
+
     pub fn ask_soon(&mut self) {
         self.claimant.ask_soon();
     }
@@ -125,6 +130,10 @@ impl<D: Disk> Worker<D> {
             self.follow_roster();
             self.doubt_books_if_rebuilt()?;
         }
+        if self.awaits_its_tasks() {
+            return Ok(());
+        }
+        self.note_keyed_tasks()?;
         self.follow_tasks()?;
         // Keys may now be spent that the last upload did not cover, even if these settings come back.
         if self.has_uploaded_keys() { Ok(()) } else { self.forget_upload() }

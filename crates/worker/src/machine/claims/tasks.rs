@@ -15,14 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub struct Tags {
     /// Of the settings from which they were made.
-    revision: Option<(u64, u64)>,
+    pub(super) revision: Option<(u64, u64)>,
     of_task: BTreeMap<String, TaskTag>,
 }
 
 impl<D: Disk> Worker<D> {
     /// What holds up a keyed job because of its task.
     pub(in crate::machine) fn wait_for_agreement(&self, job: JobId) -> Option<Wait> {
-        let claims = self.claims.as_ref().filter(|_| self.state.jobs[&job].key_scope.is_some())?;
+        let claims = self.claims.as_ref().filter(|_| self.scheduler[&job].has_key())?;
         // A fleet with no coordinator has run no reagent.
         let view = claims.view.as_ref().filter(|it| it.address.is_some())?;
         let task = self.scheduler[&job].task();

@@ -31,6 +31,11 @@ impl<D: Disk> Worker<D> {
             || self.state.pauses.after_gap().is_some() && name != self.journal.epoch()
     }
 
+    /// Whether the epoch has ended or had a grave gap since it had this name, whatever the owner has said.
+    pub(in crate::machine) fn is_former_name(&self, name: Epoch) -> bool {
+        self.journal.is_gap_grave() || name != self.journal.epoch()
+    }
+
     /// The pause after a gap, if it holds this job.
     pub(in crate::machine) fn gap_holding(&self, job: &Active) -> Option<&Pause> {
         let pause = self.state.pauses.after_gap()?;

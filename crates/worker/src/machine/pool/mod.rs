@@ -45,12 +45,19 @@ pub struct Pool {
     passes: LruCache<(JobId, Address), source::Access>,
     /// The workers that the fleet has revoked, until none of them has a job.
     revoked: Vec<Address>,
+    has_roster: bool,
 }
 
 impl Pool {
     pub fn new(dispatcher: Dispatcher) -> Self {
         let (log_reads, revoked) = Default::default();
-        Self { dispatcher, log_reads, passes: LruCache::new(MAX_PASSES), revoked }
+        Self {
+            dispatcher,
+            log_reads,
+            passes: LruCache::new(MAX_PASSES),
+            revoked,
+            has_roster: false,
+        }
     }
 
     pub fn read_log(&mut self, session: SessionId, at: (JobId, Stream, u64)) {
@@ -63,7 +70,7 @@ impl Pool {
 }
 
 pub fn to_place(id: JobId, active: &Active) -> Job<'_> {
-    Job { id, user: active.user(), task: active.task() }
+    Job { id, user: active.user(), task: active.task(), has_key: active.has_key() }
 }
 
 fn may_have_run(note: &str) -> Outcome {
@@ -86,7 +93,10 @@ impl<D: Disk> Worker<D> {
 
     /// `roster` lacks the grants that have expired.
     pub(super) fn follow_members(&mut self, own: &Membership, roster: &Roster) {
-        let Some(Pool { dispatcher, revoked, .. }) = self.pool.as_deref_mut() else { return };
+        let Some(Pool { dispatcher, revoked, has_roster, .. }) = self.pool.as_deref_mut() else {
+            return;
+        };
+        *has_roster = true;
         let is_out = |at: &Address| roster.present(Kind::Worker).all(|(_, it)| it != *at);
         let ended = roster.parties(Kind::Worker).filter(|(_, it)| !it.is_live());
         *revoked = ended.filter_map(|(_, it)| it.address()).filter(is_out).collect();
@@ -118,7 +128,16 @@ impl<D: Disk> Worker<D> {
         if let Some(Pool { dispatcher, .. }) = self.pool.as_deref_mut() {
             dispatcher.set_tasks(&self.state.pools.tasks);
             self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
+            // The keys that such a task has run are in this ledger alone, and now count for the fleet.
+            let reagents = dispatcher.catalogue().reagents();
+            self.config.keyed_tasks = reagents.map(|it| it.name.clone()).collect();
+            self.claims.iter_mut().for_each(|it| it.doubt_tasks());
         }
+    }
+
+    /// A pool that has just started has yet to read which members it has, and so which tasks.
+    pub(super) fn awaits_its_tasks(&self) -> bool {
+        self.pool.as_ref().is_some_and(|it| !it.has_roster)
     }
 
     /// Takes in what the members have said.
@@ -147,17 +166,32 @@ impl<D: Disk> Worker<D> {
         self.set_stage(child.job, Stage::Launched);
     }
 
-    /// A pause, a set of cancels or the end of a grant also stops the jobs that wait on a member.
+    /// What would hold a job here also stops it while it waits on a member. A mere doubt spares one that
+    /// could not come back, since its member has the same doubt.
     pub(super) fn recall_children(&mut self) {
-        let gate = self.gate();
-        let must_wait = |(job, active): &(JobId, &Active)| {
-            let obstacle = gate.of_instrument(active.task()).or_else(|| gate.of_grant(*job));
-            let obstacle = obstacle.or_else(|| gate.of_cancel_set(*job));
-            obstacle.is_some() || self.state.pauses.of_worker().is_some()
+        let (gate, epoch) = (self.gate(), self.journal.epoch());
+        let Some(pool) = self.dispatcher() else { return };
+        let must_wait = |job: &JobId| {
+            gate.of_permission(*job).is_some()
+                || gate.of_doubt(*job).is_some() && pool.can_move(job, epoch)
         };
-        let all = self.scheduler.launched_jobs().take_while(|_| self.pool.is_some());
-        let jobs = Vec::from_iter(all.filter(must_wait).map(|(job, _)| job));
-        self.pool.iter_mut().for_each(|it| it.dispatcher.recall(jobs.iter().copied()));
+        let jobs = self.scheduler.launched_jobs().map(|(job, _)| job);
+        let jobs = Vec::from_iter(jobs.filter(must_wait));
+        self.dispatcher_mut().expect("this is a pool").recall(jobs.into_iter());
+    }
+
+    /// An earlier process may have recorded the child and never sent it, and a copy of the pool may have
+    /// run the job meanwhile. So a job that is held only asks what became of it.
+    fn repeat_child(&mut self, job: JobId) -> Result {
+        let obstacle = self.gate().before_repeat(job);
+        let work = obstacle.is_none().then(|| self.work_of(job)).transpose()?;
+        self.scheduler.job_mut(job).waiting = obstacle;
+        let pool = self.dispatcher_mut().expect("this is a pool");
+        match work {
+            Some(work) => pool.send(job, work),
+            None => pool.watch(job),
+        }
+        Ok(())
     }
 
     /// Such a machine is gone for good, or in a thief's hands. Its jobs may have run.
@@ -176,10 +210,7 @@ impl<D: Disk> Worker<D> {
 
     fn handle_pool_event(&mut self, event: Event) -> Result {
         match event {
-            Event::Unanswered(job) => {
-                let work = self.work_of(job)?;
-                self.dispatcher_mut().expect("this is a pool").send(job, work);
-            }
+            Event::Unanswered(job) => self.repeat_child(job)?,
             Event::Running(job) => {
                 self.scheduler.get_mut(&job).into_iter().for_each(|it| it.waiting = None);
                 self.handle_running(job, None);
@@ -204,6 +235,7 @@ impl<D: Disk> Worker<D> {
                 if self.state.pools.tasks.get(&member) != Some(&tasks) && self.can_record() {
                     self.record(Record::MemberTasks(member, tasks))?;
                     self.use_members_tasks();
+                    self.join_claims()?;
                 }
             }
             Event::Lent(child, access) => {
@@ -255,13 +287,14 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// The member has signed that it never starts the child.
+    /// The member has signed that it never starts the child, and has vouched for that.
     fn take_back(&mut self, start: Unspent, member: &str, verdict: Verdict) -> Result {
         let (job, tick) = (start.job(), self.now.tick);
-        let dispatcher = &mut self.pool.as_mut().expect("this is a pool").dispatcher;
-        if dispatcher.child_of(&job).is_none_or(|it| it.parent.epoch != self.journal.epoch()) {
+        let child = self.dispatcher().and_then(|it| it.child_of(&job));
+        if child.is_none_or(|it| self.is_former_name(it.parent.epoch)) {
             return self.end(job, may_have_run(MAY_HAVE_MOVED));
         }
+        let dispatcher = &mut self.pool.as_mut().expect("this is a pool").dispatcher;
         let refusal = match verdict {
             Verdict::Refused(Reason::Expired, _) => None,
             Verdict::Refused(_, why) => Some(why),

@@ -90,15 +90,9 @@ impl Unspent {
         (finished.end == End::HandedBack).then_some(Self(finished.job))
     }
 
-    /// A member has signed this about the job's present child.
+    /// A member has signed this about the job's present child, and vouched for it.
     pub(in crate::machine) fn given_back(job: JobId, verdict: &Verdict) -> Option<Self> {
-        let started = match verdict {
-            Verdict::Refused(..) => Some(false),
-            Verdict::Ended(outcome) => outcome.started,
-            Verdict::Expired(summary) => summary.started,
-            _ => None,
-        };
-        (started == Some(false)).then_some(Self(job))
+        crate::pool::says_unstarted(verdict).then_some(Self(job))
     }
 
     pub fn job(&self) -> JobId {

@@ -34,7 +34,9 @@ impl<D: Disk> Worker<D> {
         let through = self.time.late.judged_through.unwrap_or(self.journal.last_seq());
         self.time.late.judged_through = Some(through.max(self.journal.committed()));
         let Some(since_ms) = news_ms else { return Ok(()) };
-        let jobs = self.scheduler.jobs().map(|(job, _)| (job, self.state.jobs[&job]));
+        // A child's deadline is not its user's, who could not release it either.
+        let jobs = self.scheduler.jobs().filter(|(job, _)| !self.state.pools.is_child(job));
+        let jobs = jobs.map(|(job, _)| (job, self.state.jobs[&job]));
         for (job, known) in Vec::from_iter(jobs.filter(|(_, it)| it.first_seq > through)) {
             let deadline_ms = self.accepted(job, known)?.head.deadline_ms;
             if deadline_ms <= since_ms && !self.state.has_passed(deadline_ms) {

@@ -1,5 +1,6 @@
 //! Scripted stories of a pool whose members have one slot each, and whose tasks end well.
 
+mod gaps;
 mod moves;
 mod orders;
 mod results;
