@@ -73,6 +73,8 @@ pub enum Arrival {
     Has(Ticket, Spans),
     /// A piece that nobody asked for.
     Push(u32, Bytes),
+    /// One more source, which has it all.
+    Offer(Route),
     /// The sources may have more than they last said.
     Grown,
     /// The link has a new connection.
@@ -166,6 +168,10 @@ impl Download {
                 if index < MAX_PUSHED_PIECES && self.puller.take(index) {
                     self.waiting.insert(index, (UNASKED, sealed));
                 }
+            }
+            Arrival::Offer(from) => {
+                self.puller.add_source(from, false, now);
+                self.puller.presume(from);
             }
             Arrival::Grown => self.puller.review(now),
             // A dial's time must not count as the sources' silence.

@@ -185,7 +185,13 @@ impl Addressees {
                 self.answer(ticket, Arrival::Piece(ticket, index, delivery.data))
             }
             Ok(Message::Has(ticket, spans)) => self.answer(ticket, Arrival::Has(ticket, spans)),
-            Ok(Message::Pull(_) | Message::Offer(_) | Message::Taken(_) | Message::Push(..)) => {}
+            Ok(
+                Message::Pull(_)
+                | Message::Offer(_)
+                | Message::Taken(_)
+                | Message::Push(..)
+                | Message::Supplied(_),
+            ) => {}
             Err(error) => tracing::debug!(%error, "dropped a malformed bulk message"),
         }
     }

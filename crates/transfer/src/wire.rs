@@ -39,7 +39,7 @@ pub enum Message {
     /// All that the source has. It answers a pull for nothing, or for something that it lacks.
     #[n(2)]
     Has(#[n(0)] Ticket, #[n(1)] Spans),
-    /// A client has news of this input, so its worker should ask the mirrors about it.
+    /// A client has these inputs, which are one blob, and the worker may pull them from it.
     #[n(3)]
     Offer(#[n(0)] BlobId),
     /// The worker has all of an offered blob.
@@ -49,6 +49,9 @@ pub enum Message {
     /// client that waits for it, or of an input to its worker.
     #[n(5)]
     Push(#[n(0)] BlobId, #[n(1)] u32),
+    /// A client has stored more of this input, so its worker should ask the mirrors about it.
+    #[n(6)]
+    Supplied(#[n(0)] BlobId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

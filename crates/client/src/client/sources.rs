@@ -88,6 +88,28 @@ impl Client {
         Ok(Some(sources).filter(|all| !all.is_empty()))
     }
 
+    /// Fails if a worker of this authorised step needs an upgrade for it.
+    pub(super) async fn check_lenders(&self, draft: &Draft) -> Result<()> {
+        let many = draft.sources.iter().flatten().filter(|it| it.job.is_short());
+        for lender in BTreeSet::from_iter(many.map(|it| it.worker)) {
+            // It may have been upgraded since its card was saved.
+            if self.state().core.book().is_outdated(lender) {
+                self.freshen(lender, &[]).await?;
+            }
+        }
+        Ok(self.state().core.book().check_releases_for_sources(draft)?)
+    }
+
+    /// Whether any of the draft's URLs names another worker.
+    pub(super) async fn names_others(&self, draft: &Draft, urls: &Urls) -> bool {
+        for name in BTreeSet::from_iter(urls.values().map(|url| &url.worker)) {
+            if self.find_worker(name).await.is_ok_and(|worker| worker != draft.worker) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// A left request may turn out to repeat another job. A step that named it goes on doing so, or
     /// its own repeat would be other work.
     pub(super) async fn keep_earlier_names(&self, draft: &mut Draft) -> Result<()> {

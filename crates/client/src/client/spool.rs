@@ -6,7 +6,7 @@
 use super::{Client, Shared, State, store::Transaction};
 use crate::{
     Home, Result,
-    core::{Book, Draft, Entry, InputUse},
+    core::{Book, Draft, Entry, InputUse, LARGE_INPUTS},
     transfers::{
         packing::{self, Packed},
         spool::Claim,
@@ -41,6 +41,7 @@ impl Client {
         inputs: Inputs,
         claim: Arc<Claim>,
     ) -> Result<Packed> {
+        self.state().core.book().check_release(draft.worker, LARGE_INPUTS)?;
         self.expect_transfer();
         let spool = self.0.spool.clone();
         on_thread(move || spool.sweep_claims()).await;

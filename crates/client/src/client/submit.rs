@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    core::{Draft, Spread},
+    core::{Draft, LARGE_INPUTS, OTHER_WORKERS_FILES, Spread},
     transfers::{
         packing::{self, Packed},
         spool::Claim,
@@ -194,6 +194,7 @@ impl Client {
             }
             let own = draft.worker;
             self.state().core.authorise(&mut draft, |lender| lender != own);
+            self.check_lenders(&draft).await.map_err(Error::at_index(drafts.len()))?;
             drafts.push(draft);
         }
         drop(drafted);
@@ -265,6 +266,14 @@ impl Client {
             let mut bytes = 0;
             if !files.is_empty() {
                 (_, bytes) = self.scan(files, out).await.map_err(Error::at_index(index))?;
+            }
+            let needs = [
+                (bytes > MAX_INLINE_BYTES as u64, LARGE_INPUTS),
+                (self.names_others(&draft, &urls).await, OTHER_WORKERS_FILES),
+            ];
+            for (_, what) in needs.into_iter().filter(|it| it.0) {
+                let checked = self.state().core.book().check_release(draft.worker, what);
+                checked.map_err(|error| Error::at_index(index)(error.into()))?;
             }
             let upload_bytes = if bytes > MAX_INLINE_BYTES as u64 { bytes } else { 0 };
             found.push(Rehearsal { upload_bytes, inline_bytes: bytes - upload_bytes, sources });

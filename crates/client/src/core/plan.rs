@@ -122,6 +122,11 @@ pub enum PlanError {
     Readers { job: JobId, why: String },
     #[error("the worker would refuse it, as it last described the task: {0}")]
     Misfit(String),
+    #[error(
+        "worker {worker} had release 0.5.0 or older when it last answered, and must be upgraded to \
+         {what}. Nothing was sent, and no key is spent. Upgrade it, and repeat this while it is on"
+    )]
+    Outdated { worker: String, what: &'static str },
     #[error("a request's lifetime must be between 1 ms and 7 days")]
     Lifetime,
     #[error(
@@ -160,6 +165,7 @@ impl PlanError {
             Self::Readers { .. } => "readers_fixed",
             Self::Misfit(_) => "bad_input",
             Self::Lifetime | Self::ShortLived(_) => "bad_ttl",
+            Self::Outdated { .. } => "outdated_worker",
             Self::Name => "bad_name",
             Self::TooLarge => "too_large",
         }

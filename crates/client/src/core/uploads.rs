@@ -6,7 +6,7 @@
 //!                               <- an order that names the user as supplier
 //!                  <------------------------  Lacking
 //!   the pieces     ->
-//!   Offer          ------------------------>
+//!   Supplied       ------------------------>
 //!                               <- pulls
 //! ```
 
@@ -56,8 +56,8 @@ impl Core {
         for (&worker, Peer { uploads, leaving, .. }) in &mut self.peers {
             if let Some(sender) = &mut uploads.sender {
                 let news = sender.handle_link(event, now.tick);
-                let offer = |blob| Message::Offer(blob).to(Route::bulk(worker), Bytes::new());
-                self.commands.extend(news.blobs.into_iter().map(offer));
+                let say = |blob| Message::Supplied(blob).to(Route::bulk(worker), Bytes::new());
+                self.commands.extend(news.blobs.into_iter().map(say));
                 self.events.extend(news.jobs.into_iter().map(Event::Changed));
             }
             if let Some(sender) = &mut leaving.inputs {

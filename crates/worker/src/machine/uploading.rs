@@ -53,6 +53,10 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
         }
+        if inputs == Inputs::Bad {
+            // Their IDs recur, so false copies on the mirrors would stop every retry.
+            self.drop_copies(request.inputs.iter().flat_map(|it| it.blob_ids()).collect())?;
+        }
         self.admit(caller, request, false, inputs)
     }
 
@@ -79,10 +83,16 @@ impl<D: Disk> Worker<D> {
             + usize::from(self.commits.has_outcome() || self.journal.needs_this_disk())
     }
 
-    /// The mirrors may have these, which the blob store does not keep there. They may belong to a
-    /// copy that has taken over from this one, unless a later commit shows that none has.
+    /// The mirrors may have these, which the blob store does not keep there.
     pub(super) fn drop_strays(&mut self, strays: &[BlobId]) -> Result {
-        let mut strays = BTreeSet::from_iter(strays.iter().copied());
+        self.drop_copies(
+            strays.iter().copied().filter(|&it| !self.uploads.cache.contains(it)).collect(),
+        )
+    }
+
+    /// They may belong to a copy that has taken over from this one, unless a later commit shows that
+    /// none has. What the blob store keeps by then is spared.
+    fn drop_copies(&mut self, mut strays: BTreeSet<BlobId>) -> Result {
         let open = self.scheduler.jobs().flat_map(|(_, it)| it.result_blobs());
         self.state
             .blobs
@@ -91,7 +101,6 @@ impl<D: Disk> Worker<D> {
             .copied()
             .chain(open)
             .for_each(|it| _ = strays.remove(&it));
-        strays.retain(|&blob| !self.uploads.cache.contains(blob));
         if !strays.is_empty() {
             self.reserve(0)?;
             let drop = Call::DropStrays(strays.into_iter().collect());

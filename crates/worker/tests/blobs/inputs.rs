@@ -1,6 +1,6 @@
 //! A user stores inputs on the mirrors, and the worker pulls them from there.
 
-use crate::world::{INPUTS, JOB, MIB, World, noise, until, user};
+use crate::world::{INPUTS, JOB, MIB, RESULT, World, noise, until, user};
 use bytes::Bytes;
 use sealrun_archive::{Inputs, Keep};
 use sealrun_client::core::Sender;
@@ -54,7 +54,7 @@ async fn upload(world: &mut World, blob: &Blob) -> Task {
             }
             tokio::select! {
                 event = link.recv() => for id in sender.handle_link(&event, now()).blobs {
-                    link.send(Message::Offer(id).to(Route::bulk(worker), Bytes::new()));
+                    link.send(Message::Supplied(id).to(Route::bulk(worker), Bytes::new()));
                 },
                 () = sleep_until(sender.timeout()) => {}
             }
@@ -116,7 +116,30 @@ async fn inputs_that_differ_from_the_request_are_not_kept() {
 async fn pieces_that_never_open_do_not_stay_on_the_mirrors() {
     let mut world = World::new();
     let blob = spool(&world, MIB, 2);
-    let _upload = upload(&mut world, &blob).await;
+    let upload = upload(&mut world, &blob).await;
     assert_eq!(world.event().await, Lost(INPUTS));
-    until(|| world.holders(&blob).is_empty()).await;
+    drop(upload);
+    are_dropped_only_as_strays(&mut world, &blob).await;
+}
+
+#[tokio::test]
+async fn the_mirrors_keep_a_parked_upload_until_it_is_dropped_as_a_stray() {
+    let mut world = World::new();
+    let blob = spool(&world, MIB, 1);
+    let upload = upload(&mut world, &blob).await;
+    assert_eq!(world.event().await, Kept(INPUTS));
+    until(|| world.copy(None, &blob).exists()).await;
+    drop(upload);
+    world.store.call(Call::Park(blob.id));
+    are_dropped_only_as_strays(&mut world, &blob).await;
+    assert!(world.copy(None, &blob).exists());
+}
+
+async fn are_dropped_only_as_strays(world: &mut World, blob: &Blob) {
+    // By the end of another blob, the mirrors have had every order about the first.
+    world.packed(8 * MIB).await;
+    while world.event().await != Kept(RESULT) {}
+    assert!(!world.holders(blob).is_empty(), "they were dropped without a commit");
+    world.store.call(Call::DropStrays(vec![blob.id]));
+    until(|| world.holders(blob).is_empty()).await;
 }

@@ -14,7 +14,7 @@ use std::{
 /// begun while so many pieces of its [`Lane`] are moving. A large blob counts for half of that.
 const MOVING_PIECES: u32 = 128;
 const LARGE_PIECES: u32 = MOVING_PIECES / 2;
-/// The blobs that a repeated request has the mirrors asked about, in case their offers were lost.
+/// The blobs that a repeated request has the mirrors asked about, in case their user's word was lost.
 const SURVEYED: usize = 64;
 /// After so many batches in a row with no good piece, the mirrors' copies are taken to be false.
 const BAD_BATCHES: u32 = 64;
@@ -114,7 +114,7 @@ impl Manager {
         }
     }
 
-    pub(super) fn handle_offer(&mut self, id: BlobId) {
+    pub(super) fn handle_supplied(&mut self, id: BlobId) {
         if self.intake.supplies.contains_key(&id) {
             self.replicator.survey(id, self.now);
             self.fills.handle(Arrival::Grown, |it| it.blob == id, self.now);
@@ -137,11 +137,13 @@ impl Manager {
         if self.replicator.has_more(id) {
             self.queue_pull(id);
         }
+        self.take_offer(id);
     }
 
     /// This disk has all of a blob.
     pub(super) fn note_whole(&mut self, id: BlobId, is_kept: bool) {
-        match self.intake.supplies.get_mut(&id).filter(|_| !is_kept) {
+        let is_supplied = !self.close_offer(id) && !is_kept;
+        match self.intake.supplies.get_mut(&id).filter(|_| is_supplied) {
             Some(supply) if supply.is_here => {}
             Some(supply) => {
                 supply.is_here = true;

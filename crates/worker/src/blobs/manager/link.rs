@@ -58,7 +58,8 @@ impl Manager {
                 let blob = reader.and_then(|reader| self.readable(read.pull.blob, reader));
                 return self.outputs.push_back(Output::Answer(read.answer(blob)));
             }
-            Message::Offer(id) => return self.handle_offer(id),
+            Message::Offer(id) => return self.handle_offer(id, from),
+            Message::Supplied(id) => return self.handle_supplied(id),
             Message::Push(id, index) => return self.handle_push(id, index, data),
             Message::Taken(_) => return,
         };

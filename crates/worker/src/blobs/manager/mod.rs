@@ -9,6 +9,7 @@ mod groups;
 mod inputs;
 mod link;
 mod loans;
+mod offers;
 mod passing;
 mod progress;
 mod results;
@@ -56,6 +57,7 @@ pub struct Manager {
     /// Nothing is sent before that, or the first connection would seem to have lost it.
     was_up: bool,
     intake: inputs::Intake,
+    offers: offers::Offers,
     /// Only in a pool.
     passing: Option<passing::Passing>,
     /// Blobs that the mirrors can repair.
@@ -157,6 +159,7 @@ impl Manager {
             upkeep: Upkeep::new(now),
             was_up: false,
             intake: Default::default(),
+            offers: Default::default(),
             passing: None,
             to_repair: BTreeSet::new(),
             removing: BTreeMap::new(),

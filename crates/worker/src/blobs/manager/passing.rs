@@ -19,6 +19,7 @@ impl Manager {
     pub(super) fn is_passing(&self, id: BlobId) -> bool {
         self.passing.is_some()
             && self.members.len() != 1
+            && !self.is_offered(id)
             && self.entries.get(&id).is_some_and(|it| !it.is_whole() && !it.parked)
     }
 

@@ -133,7 +133,7 @@ impl Manager {
             _ if is_false && self.entries[&id].upload && !self.entries[&id].was_kept => {
                 tracing::warn!(blob = %id, "an input does not match its request");
                 self.give_up(id);
-                self.forget(id);
+                self.evict(id);
             }
             Ok(bad) => {
                 self.entries.entry(id).and_modify(|entry| entry.failed_stores = 0);
