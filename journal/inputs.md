@@ -39,11 +39,39 @@ Evictions are not recorded either: what is named and not on the disk is simply s
 - **IDs now recur, which exposed an old gap.** Each of a mirror's twelve writers had its own count of orders to keep. So a delayed order
   to drop could delete a blob that another session had kept since. They now share it.
 
-Each request has a spool folder of its own, and shares files with others by hard links. One folder for all would have needed a count of
-references across processes. An expired request no longer keeps its spool, since sealing the same files gives the same IDs.
+An expired request no longer keeps its spool, since sealing the same files gives the same IDs.
 
 Large files are cut every 32 MiB or more, in place of 2 GiB, so that they are sealed on four cores and a changed byte resends little. Packs of
 small files average 1 MiB or more, in place of 128 KiB, since each segment costs every party a file and its syncs.
+
+## One spool for all requests
+
+At first each request had a folder of sealed segments, and shared files with others by hard links. But tools that synchronise a home do not
+keep links, and some disks have none. Without them, a repeat of an 18 MiB upload failed in a home of 30 MiB, and a sheet would hold its
+reference once for each pending row. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| A repeat borrows the pending request's folder, as in 0.5.0 | It helps neither a sheet's rows nor a repeat that needs a new request. |
+| One folder for each sheet | Rows with uploads are sent in turn, and so are the commands of a shell's loop. Each would begin a new folder. |
+| A finished request hands its files down to those that lack them | Each deletion would search every other request's folder. |
+| **One file for each segment's ID** | Chosen. It is also the layout of 0.5.0, whose pending blobs need no code of their own. |
+
+The feared count of references across processes is the outbox itself: a file goes, under the outbox's lock, once no pending request names it.
+Between sealing and saving, a *claim* file lists what a command relies on. A deleter renames a file, reads the claims again, and renames it
+back if one has appeared, so no second lock is needed. Sealing the same files gives the same bytes, so a repeat also mends a damaged spool in place.
+
+It has one cost. Two synchronised homes may each have a pending request with the same segment, unknown to the other. The first receipt then deletes
+the file on both. The worker has it cached by then, and otherwise the request says that its inputs are gone, and a repeat seals them again.
+
+## Beside release 0.5.0
+
+An old client stores nothing on the mirrors, and waits for the worker to pull from it. The worker now takes its offer as one more source
+for the pull that it makes anyway. The first design had given the offer's number to a client's news of the mirrors, which now has its own.
+The worker copies such an input to the mirrors only once it has all of it, so that the user stays their only supplier until then. 0.5.0 did both at
+once, so an old client's receipt can take up to one more crossing of the lab's line.
+
+A new client sends an old worker no tree and no step from another worker. It names the worker to upgrade before it seals anything.
 
 ## Timings
 

@@ -1,11 +1,11 @@
-# Leaving a broken upload needs its room twice
+# Leaving a broken upload needed its room twice
 
-**Open.** Found by a model that reviewed an earlier fix.
+**Found by** a model that reviewed an earlier fix.
 
-**How it showed.** A repeat with `--leave` added fails on a home that had room for the input once.
+**How it showed.** A repeat with `--leave` added failed on a home that had room for the input once.
 
-**Cause.** Probably that its longer lifetime takes a new request, and sealed inputs are deleted with the one request that owns them.
+**Cause.** Its longer lifetime takes a new request, and each request owned a sealed copy.
 
-**Towards a fix.** Two requests would have to share one file. That was not tried.
+**Fix.** Requests [share each segment's file](../inputs.md#one-spool-for-all-requests), which goes with the last of them.
 
 **Test.** `testing/regressions/client/leaving-a-broken-upload-needs-its-room-twice.py`.

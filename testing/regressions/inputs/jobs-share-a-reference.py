@@ -123,12 +123,10 @@ def case_a_broken_upload_goes_on_and_a_damaged_spool_is_reported():
         rig.spawn("first", "run", *plate.words("S1"))
         until(lambda: plate.laptop.sent["up"] > 10 * MB, "half of the upload", 60)
         rig.kill("first")
-        [sealed] = [it for it in (rig.dir / "alice/spool").glob("*/*") if it.stat().st_size > MB]
-        whole = sealed.read_bytes()
+        [sealed] = [it for it in (rig.dir / "alice/spool").glob("*") if it.stat().st_size > MB]
         sealed.write_bytes(b"")
-        job = rig.job("run", *plate.words("S1"), "--wait", "15s")
+        job = rig.job("wait", "w/S1", "--wait", "15s")
         need(sealed.name in (job["waiting"] or ""), f"it is {job['state']}: {job['waiting']}")
-        sealed.write_bytes(whole)
         stop(rig)
         start(rig)
         plate.run("S1")

@@ -8,3 +8,4 @@ mod keys;
 mod pair;
 mod questions;
 mod statements;
+mod uploads;

@@ -184,6 +184,25 @@ fn a_worker_that_cannot_commit_has_no_parked_upload_dropped() {
     assert!(is_dropped(&bench));
 }
 
+/// Their IDs recur, so false copies must go. But another copy of the worker may have true ones there.
+#[test]
+fn false_inputs_leave_the_mirrors_after_a_commit() {
+    let mut bench = with_disk(1000, "");
+    let is_dropped = |bench: &Bench| {
+        let drops =
+            |it: &Effect| matches!(it, Effect::Blobs(Call::DropStrays(ids)) if *ids == [blob(1)]);
+        bench.effects.iter().any(drops)
+    };
+    let request = with_inputs(&mut bench, 1, 10);
+    let job = bench.submit(OWNER, &request);
+    bench.relay_swallows = true;
+    tell(&mut bench, BlobEvent::Lost(Purpose::Inputs(job)));
+    assert!(!is_dropped(&bench));
+    bench.relay_swallows = false;
+    bench.pass(Duration::from_secs(30));
+    assert!(is_dropped(&bench));
+}
+
 #[test]
 fn a_running_job_keeps_its_room_through_a_restart_whatever_its_task_now_says() {
     let mut bench = with_disk(1000, "[tasks.big]\ncommand = ['/bin/true']\nreserve = '600MB'");
