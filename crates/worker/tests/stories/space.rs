@@ -164,7 +164,7 @@ fn a_paused_upload_is_not_accepted_on_an_earlier_word() {
 /// It may have been cloned, and the other copy may have accepted a job with those inputs.
 #[test]
 fn a_worker_that_cannot_commit_has_no_parked_upload_dropped() {
-    let (mut bench, blob) = (with_disk(1000, ""), BlobId([1; 16]));
+    let (mut bench, blob) = (with_disk(1000, ""), blob(1));
     let is_dropped = |bench: &Bench| {
         let drops =
             |it: &Effect| matches!(it, Effect::Forget(_) | Effect::Blobs(Call::DropStrays(_)));
