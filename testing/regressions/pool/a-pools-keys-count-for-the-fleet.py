@@ -2,6 +2,7 @@
 agree with the fleet on which tasks consume, and must hand in its keys once a task does."""
 
 from pools import *
+from sites import started_once
 
 
 def once(rig, more=""):

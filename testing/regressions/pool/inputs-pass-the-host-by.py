@@ -67,7 +67,7 @@ def case_a_lost_copy_is_made_again():
         empty_node(rig, first)
         until(lambda: len(holders(rig)) >= 2, "a second copy", 120)
         status = ("relay", "status", "--dir", rig.dir / f"relay{second}")
-        until(lambda: "can go" in rig.cli(*status, ok=False).stdout, "the all-clear", 120)
+        until(lambda: "all clear" in rig.cli(*status, ok=False).stdout, "the all-clear", 120)
         empty_node(rig, second)
         rig.cli("worker", "resume", "--dir", rig.dir / "ws0")
         check(rig, "K")
