@@ -40,6 +40,11 @@ def case_the_pipeline_carries_on_with_the_good_samples():
             if not (rig.dir / f"results/r1-align-{sample}/{sample}.bam").exists()
         ]
         need(not lacking, f"three runs exited with {codes}, and the good samples {lacking} have no result")
+        # The last step needs every sample, so it must not pass off the good ones as the whole plate.
+        last, is_whole = rig.job("status", "w/r1-call"), second == "ACGT"
+        ending = ("succeeded", True) if is_whole else ("failed", False)
+        need((last["state"], last["started"]) == ending, f"the last step is {last['state']}: {last['note']}")
+        need(all((code == 0) == is_whole for code in codes), f"three runs exited with {codes}")
 
 
 main(globals())
