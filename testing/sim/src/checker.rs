@@ -115,6 +115,8 @@ struct Job {
     unknown: bool,
     collected: bool,
     given_up: bool,
+    /// It was asked for before [`Checker::note_end_of_gap`].
+    met_a_gap: bool,
     /// The content of the result that it was given for each source.
     unpacked: BTreeMap<usize, Hash>,
     is_judged: bool,
@@ -194,6 +196,7 @@ impl Checker {
             unknown: false,
             collected: false,
             given_up: false,
+            met_a_gap: false,
             unpacked: BTreeMap::new(),
             is_judged: false,
         });
@@ -218,7 +221,8 @@ impl Checker {
         };
         (job.spawns, job.open_at) = (job.spawns + 1, now);
         job.child = Some(spawned).filter(|&it| it != id);
-        let (user, was_unknown) = (job.request.user, job.unknown && !self.has_gap);
+        let (user, was_unknown) =
+            (job.request.user, job.unknown && !self.has_gap && !job.met_a_gap);
         let first = job.key().and_then(|key| self.keys.insert((user, key.into()), id));
         let consumes = job.request.task() == Some(REAGENT);
         // Each member has an instrument of its own.
@@ -266,6 +270,10 @@ impl Checker {
         }
     }
 
+    pub fn is_forgotten(&self, blob: BlobId) -> bool {
+        self.forgotten.contains(&blob)
+    }
+
     /// An early segment that was lost and dropped may be sealed again after a restart, under the same ID.
     pub fn note_stored_anew(&mut self, segment: BlobId) {
         self.forgotten.remove(&segment);
@@ -297,7 +305,7 @@ impl Checker {
         };
         let id = statement.job;
         if let Err((promise, what)) = self.record(&statement, digest, now) {
-            self.fail(promise, format!("job {id:?} {what}"));
+            self.fail_job(id, promise, what);
         }
         self.review_key(id, &statement.verdict);
         self.review(id);
@@ -409,7 +417,7 @@ impl Checker {
     /// Facts may arrive in any order, so every one is checked against all the others.
     fn review(&mut self, id: JobId) {
         if let Some((promise, what)) = self.jobs[&id].contradiction() {
-            self.fail(promise, format!("job {id:?} {what}"));
+            self.fail_job(id, promise, what);
         } else if self.was_replaced_blindly(id) {
             self.fail(
                 Promise::P1,

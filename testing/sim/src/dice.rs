@@ -11,6 +11,11 @@ pub struct Dice {
 
 impl Dice {
     pub fn new(seed: u64) -> Self {
+        // Every scripted story begins here.
+        #[cfg(test)]
+        if let Ok(filter) = std::env::var("RUST_LOG") {
+            crate::trace(&filter);
+        }
         Self { source: Rng::seeded(seed), stock: Vec::new() }
     }
 

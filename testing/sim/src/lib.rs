@@ -13,9 +13,9 @@ mod truth;
 mod world;
 
 pub use checker::{Promise, Violation};
-pub use world::whereabouts;
 
-use std::{collections::BTreeMap, panic};
+use std::{collections::BTreeMap, fmt, panic};
+use tracing_subscriber::fmt::format::Writer;
 
 /// What a run that kept every promise went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +32,13 @@ pub fn run(seed: u64) -> Result<Report, Violation> {
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         Err(Violation { promise: Promise::Progress, what: format!("a panic: {text}") })
     })
+}
+
+/// From now on, prints what happens with its virtual time and machine. Only the first call counts.
+pub fn trace(filter: &str) {
+    let clock: fn(&mut Writer<'_>) -> fmt::Result = |to| to.write_str(&world::whereabouts());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock);
+    let _ = log.with_target(false).with_level(false).with_ansi(false).try_init();
 }
 
 impl Report {

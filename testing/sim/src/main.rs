@@ -1,9 +1,8 @@
 //! Runs many seeds, or shows one.
 
 use clap::Parser;
-use sealrun_sim::{Report, run, whereabouts};
+use sealrun_sim::{Report, run, trace};
 use std::{
-    fmt,
     process::ExitCode,
     sync::{
         Mutex,
@@ -12,7 +11,6 @@ use std::{
     thread,
     time::Instant,
 };
-use tracing_subscriber::fmt::format::Writer;
 
 /// Runs sealrun through simulated faults. Exits with 1 if any seed breaks a promise.
 #[derive(Parser)]
@@ -39,10 +37,7 @@ fn main() -> ExitCode {
     let mut args = Args::parse();
     if let Some(seed) = args.trace {
         (args.from, args.seeds) = (seed, 1);
-        let clock: fn(&mut Writer<'_>) -> fmt::Result = |to| to.write_str(&whereabouts());
-        let filter = std::env::var("RUST_LOG").unwrap_or("debug".into());
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock);
-        log.with_target(false).with_level(false).with_ansi(false).init();
+        trace(&std::env::var("RUST_LOG").unwrap_or("debug".into()));
     }
     let (start, next, failures) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let total = Mutex::new((0, Report::default()));

@@ -25,8 +25,9 @@ impl Checker {
     pub(super) fn check_spawn_with_sources(&mut self, id: JobId) {
         let job = &self.jobs[&id];
         let is_fed = |(index, source): (usize, &Source)| {
-            let made = self.job_of(source).exit.filter(|(code, _)| *code == 0);
-            made.is_some_and(|(_, content)| job.unpacked.get(&index) == Some(&content))
+            let (Job { exit, as_tree, .. }, got) = (self.job_of(source), job.unpacked.get(&index));
+            let is_made = |it: &Hash| *exit == Some((0, *it)) || *as_tree == Some(*it);
+            exit.is_some_and(|(code, _)| code == 0) && got.is_some_and(is_made)
         };
         if !job.request.sources.iter().flatten().enumerate().all(is_fed) {
             self.fail(Promise::P5, format!("job {id:?} ran without what its sources made"));
@@ -61,7 +62,7 @@ impl Checker {
         let (outcome, sources) = (&job.outcome.as_ref()?.1, job.request.sources.as_ref()?);
         let succeeded = |source: &Source| {
             let (digest, outcome) = self.job_of(source).outcome.as_ref()?;
-            let is_large = matches!(outcome.output, Some(Payload::Blob(_)));
+            let is_large = matches!(outcome.output, Some(Payload::Blob(_) | Payload::Tree(_)));
             let has = |path: &String| path == "stdout" || is_large && path == "data";
             (outcome.state == State::Succeeded && source.files.values().all(has)).then_some(*digest)
         };

@@ -82,6 +82,8 @@ pub fn tell(seed: u64) -> Result<Report, Violation> {
         return hoard::tell(dice);
     } else if seed % 20 == 15 {
         return fleet::keys::tell(dice);
+    } else if seed % 60 == 54 {
+        return fleet::pools::tell_with_trees(dice);
     } else if seed % 20 == 14 {
         return fleet::pools::tell(dice);
     } else if seed % 20 == 11 {

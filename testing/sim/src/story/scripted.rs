@@ -261,7 +261,7 @@ impl Story {
         story.run_a_new_job()?;
         story.world.supervisors_survive_percent = survive;
         story.world.tampering_percent = tampering;
-        story.world.are_tasks_sure = true;
+        (story.world.are_tasks_sure, story.world.has_undeliverable_files) = (true, true);
         if tampering > 0 {
             story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![1] });
         }

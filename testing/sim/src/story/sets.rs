@@ -28,6 +28,8 @@ struct Round {
     absence: Absence,
     /// The laptop is shut as soon as the first job is cancelled.
     is_shut: bool,
+    /// The worker's disk is lost, restored or cloned meanwhile, or a mirror's is.
+    loses_a_disk: bool,
 }
 
 /// From when the worker is off.
@@ -54,6 +56,7 @@ pub fn tell(dice: Dice) -> Told<Report> {
                 Absence::BeforeCancel,
             ]),
             is_shut: dice.percent(40),
+            loses_a_disk: dice.percent(35),
         };
         story.cancel_a_set(round)?;
     }
@@ -136,15 +139,21 @@ impl Story {
         let dice = &mut self.world.dice;
         let (returns_at, gap_ms) = (dice.below(60), dice.pick(&[3, 30, 200]));
         let fault_percent = dice.pick(&[0, 5, 20]);
+        let loss_at = round.loses_a_disk.then(|| returns_at + dice.below(20));
         for step in 0..80 {
             if step == returns_at {
                 self.world.switch_on(WORKER);
+            }
+            if Some(step) == loss_at {
+                self.world.report.count("loss: while a set is cancelled");
+                self.lose_a_disk(None);
             }
             if round.is_shut && jobs.iter().any(|job| self.is_cancelled(*job)) {
                 self.world.switch_off(Who::Client(round.client));
             }
             if self.world.dice.percent(fault_percent) {
-                let faults = [StopWorker, Trap, StopAny, HangUp, CutMirror, Partition, Replay];
+                let faults =
+                    [StopWorker, Trap, StopAny, Pause, HangUp, CutMirror, Partition, Replay];
                 let fault = self.world.dice.pick(&faults);
                 self.cause(fault);
             }
@@ -154,7 +163,7 @@ impl Story {
         self.world.run_for(Duration::from_secs(3))
     }
 
-    fn is_cancelled(&self, job: JobId) -> bool {
+    pub(super) fn is_cancelled(&self, job: JobId) -> bool {
         self.world.checker.outcome(job).is_some_and(|it| it.state == State::Cancelled)
     }
 }
@@ -177,6 +186,7 @@ mod scripted {
         client: 0,
         absence: Absence::None,
         is_shut: false,
+        loses_a_disk: false,
     };
 
     impl Story {

@@ -2,8 +2,9 @@
 
 use super::{Who, World, mirror_blobs::FOLDER, worker_blobs::BLOBS};
 use sealrun_mirror::{Reclaim, VANISHED_AFTER, census::Reading};
-use sealrun_protocol::BlobId;
+use sealrun_protocol::{Address, BlobId};
 use sealrun_transfer::{
+    answer::ReadPieces,
     piece_file::{PieceFile, SLOT_BYTES},
     stored::{self, Stored},
 };
@@ -12,8 +13,18 @@ use std::{collections::BTreeMap, sync::Arc};
 impl World {
     /// A blob as a loss of power would leave it.
     pub fn durable_on_mirror(&self, node: usize, blob: BlobId) -> Arc<Stored> {
+        self.durable_for(self.worker.address(), node, blob)
+    }
+
+    /// Whether any mirror has synced pieces of it for this copy's worker.
+    pub(super) fn is_on_a_mirror(&self, copy: usize, blob: BlobId) -> bool {
+        let worker = self.identity_of(Who::Copy(copy)).address();
+        (0..self.nodes.len()).any(|node| !self.durable_for(worker, node, blob).held().is_empty())
+    }
+
+    fn durable_for(&self, worker: Address, node: usize, blob: BlobId) -> Arc<Stored> {
         let folder = self.nodes[node].disk.durable_folders().folder(FOLDER);
-        Stored::in_folder(folder.child(&self.worker.address().to_string()), blob, |_| {})
+        Stored::in_folder(folder.child(&worker.to_string()), blob, |_| {})
     }
 
     /// The mirror finds that out at its next read.

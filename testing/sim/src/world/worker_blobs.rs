@@ -54,6 +54,14 @@ impl Site {
     pub fn durable(&self, blob: BlobId) -> Arc<Stored> {
         Stored::in_folder(self.disk.durable_folders().folder(BLOBS), blob, |_| {})
     }
+
+    /// How much of a job's folder has no blocks.
+    #[cfg(test)]
+    pub fn bytes_in_holes(&self, job: JobId) -> u64 {
+        let chunks = self.outputs.payload(job).into_iter().flat_map(|it| it.blobs());
+        let holes = chunks.flat_map(|it| it.chunks).filter(|&it| it == super::output::HOLE);
+        (holes.count() * sealrun_protocol::limits::CHUNK_BYTES) as u64
+    }
 }
 
 fn check(blob: &Blob) -> Check {
@@ -180,6 +188,8 @@ impl World {
                     blob,
                     sealrun_worker::blobs::Copies::Kept,
                 ) = event
+                    && self.checker.is_forgotten(blob)
+                    && self.is_on_a_mirror(copy, blob)
                 {
                     self.checker.note_stored_anew(blob);
                 }

@@ -2,7 +2,7 @@
 
 use crate::{
     story::Story,
-    world::{CLIENTS, Who},
+    world::{CLIENTS, COPIES, Who},
 };
 use sealrun_client::core::Hint;
 use sealrun_protocol::{job::Request, message::ClientMessage};
@@ -11,7 +11,12 @@ use sealrun_worker::machine::Command;
 impl Story {
     /// Either way must do by itself: the clocks are put right, or the owner confirms the time.
     pub(in crate::story) fn end_a_dispute_of_clocks(&mut self) {
-        let (copy, world) = (self.only_copy(), &mut self.world);
+        let members = Vec::from_iter(self.world.installed().filter(|&copy| copy >= COPIES));
+        [self.only_copy()].into_iter().chain(members).for_each(|copy| self.end_a_dispute_at(copy));
+    }
+
+    fn end_a_dispute_at(&mut self, copy: usize) {
+        let world = &mut self.world;
         if world.status(copy).is_none_or(|it| it.disputed_ms == 0) {
             return;
         }

@@ -445,7 +445,7 @@ impl Story {
     }
 
     pub(super) fn send_job_of(&mut self, pieces: u32) {
-        self.world.are_tasks_sure = true;
+        (self.world.are_tasks_sure, self.world.has_undeliverable_files) = (true, true);
         self.world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
         let draft = self.draft("quick");
         self.world.submit(0, vec![draft]);

@@ -10,6 +10,7 @@ use crate::{
 use sealrun_protocol::{JobId, job::State, message::ClientMessage};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{piece_file::SLOT_BYTES, stored::list_in};
+use std::cell::Cell;
 
 const CHUNK: u64 = 32;
 /// The last piece is written at the exit.
@@ -132,11 +133,17 @@ fn a_tree_with_one_mirror_is_whole_on_the_worker_too() -> Told {
         let (mut story, job) = Story::with_an_instrument(seed, 1)?;
         story.step_until_all_has_left()?;
         story.leave_room(room);
+        let capacity = Cell::new(story.disk().used_bytes() + (room << 20));
+        let at_first = capacity.get();
+        // The fake disk does not count the folder, so it grows by what that gives back.
         story.step_until(|story| {
-            story.count("output: released") > 0 || story.world.checker.outcome(job).is_some()
+            if story.count("output: released") > 0 {
+                let freed = story.world.site(0).bytes_in_holes(job);
+                capacity.set(capacity.get().max(at_first + freed));
+                story.disk().set_capacity(Some(capacity.get()));
+            }
+            story.world.checker.outcome(job).is_some()
         })?;
-        // Sealing in place frees the folder's blocks, which the fake disk does not count.
-        story.leave_room(400);
         story.step_until_it_ends(job)?;
         for owed in story.world.checker.owed_blobs(story.world.now) {
             assert_eq!(story.copies(&owed, &[]), 1);

@@ -71,7 +71,7 @@ fn a_stop_counts_only_small_results_that_have_been_read() -> Result<(), Violatio
 #[test]
 fn a_result_gets_its_spare_copy_although_its_worker_stops_at_once() -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
-    story.world.are_tasks_sure = true;
+    (story.world.are_tasks_sure, story.world.has_undeliverable_files) = (true, true);
     story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![3] });
     let draft = sealrun_client::core::Draft { key: Some("FC1".into()), ..story.draft("quick") };
     let job = story.world.submit(0, vec![draft])[0];

@@ -336,8 +336,9 @@ impl World {
         if self.run_real_task(job) {
             self.copy(copy).site.outputs.stand_in_for(job);
         }
+        let may_fail = !self.are_tasks_sure || self.has_undeliverable_files;
         let site = &mut self.copies[copy].as_mut().expect("it has a shim").site;
-        let written = site.outputs.run_task(job, !is_sure, !self.are_tasks_sure, &mut self.dice);
+        let written = site.outputs.run_task(job, !is_sure, may_fail, &mut self.dice);
         let time = time + written.tree_content().map_or(Duration::ZERO, |_| self.instrument_time);
         let task = self.job(id);
         (task.phase, task.began, task.until, task.written) =

@@ -29,6 +29,7 @@ impl Absence {
     fn settled(seed: u64, nodes: usize) -> Told<(Self, [usize; 3])> {
         let mut world = World::new(Dice::new(seed), nodes, format!("slots = 2\n{TASKS}"));
         (world.are_tasks_sure, world.supervisors_survive_percent) = (true, 100);
+        world.has_undeliverable_files = true;
         world.tampering_percent = 0;
         let it = Self::new(world)?;
         let members = it.members().try_into().expect("the all-clear needs three");

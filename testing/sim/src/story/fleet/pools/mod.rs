@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod scripted;
+mod sets;
 mod storm;
 
 use super::{ADA, BOB, FOR_GOOD, FleetStory, GROUP, SHARED, WORKER};
@@ -36,18 +37,31 @@ struct PoolStory {
 }
 
 pub fn tell(dice: Dice) -> Told<Report> {
-    go_on(PoolStory::begin(dice, &[1, 2, 4])?)
+    go_on(PoolStory::begin(dice, &[1, 2, 4])?, small_results())
+}
+
+/// Some results leave their members as trees, while their tasks run.
+pub fn tell_with_trees(dice: Dice) -> Told<Report> {
+    let mut pool = PoolStory::begin(dice, &[1, 2, 4])?;
+    let world = pool.world();
+    world.report.count("run: a pool with instruments");
+    (world.instrument_time, world.in_place_percent) = (world.dice.millis(1000, 4000), 10);
+    go_on(pool, Sizes { percent: 10, pieces: vec![1, 161, 225] })
 }
 
 pub fn tell_with_needs(dice: Dice) -> Told<Report> {
     let change = |it: &mut World| (it.has_needs, it.times_runs) = (true, true);
     let mut pool = PoolStory::begin_with(dice, &[2, 4, 8], change)?;
     pool.allow_urgent(GROUP)?;
-    go_on(pool)
+    go_on(pool, small_results())
 }
 
-fn go_on(mut pool: PoolStory) -> Told<Report> {
-    pool.world().set_output_sizes(Sizes { percent: 40, pieces: vec![0, 1, 1, 2, 3] });
+fn small_results() -> Sizes {
+    Sizes { percent: 40, pieces: vec![0, 1, 1, 2, 3] }
+}
+
+fn go_on(mut pool: PoolStory, sizes: Sizes) -> Told<Report> {
+    pool.world().set_output_sizes(sizes);
     for _ in 0..2 {
         let harm = pool.world().dice.pick(&[Harm::None, Harm::OneDisk, Harm::OneDisk]);
         pool.storm(harm)?;
@@ -62,9 +76,15 @@ fn go_on(mut pool: PoolStory) -> Told<Report> {
     }
     pool.calm()?;
     pool.story().audit()?;
+    if pool.world().dice.percent(60) {
+        pool.cancel_a_sweep()?;
+    }
     if pool.world().dice.percent(35) {
         pool.storm(Harm::Gap)?;
         pool.vouch_for_the_roster()?;
+        pool.calm()?;
+        pool.world().checker.note_end_of_gap();
+        pool.storm(Harm::PastGap)?;
         pool.calm()?;
     }
     Ok(pool.fleet.story.world.report)

@@ -16,6 +16,8 @@ pub enum Harm {
     OneDisk,
     /// The pool or a member is restored while all mirrors are lost.
     Gap,
+    /// No disk is lost now, but that has happened.
+    PastGap,
 }
 
 impl PoolStory {
@@ -41,7 +43,7 @@ impl PoolStory {
                 (_, 5..8) => self.trouble_a_member(),
                 (_, 8) => self.back_up(),
                 // A key that a gap has swallowed would pass for a new one.
-                (Harm::Gap, _) | (_, 9) => self.sweep(),
+                (Harm::Gap | Harm::PastGap, _) | (_, 9) => self.sweep(),
                 _ => self.story().act(),
             }
             self.world().run_for(gap)?;
@@ -113,7 +115,7 @@ impl PoolStory {
         }
     }
 
-    fn lose_a_disk(&mut self) {
+    pub(super) fn lose_a_disk(&mut self) {
         self.story().has_lost_a_disk = true;
         let copy = self.any_worker();
         let (backup, world) = (self.any_backup(copy), self.world());
@@ -134,7 +136,7 @@ impl PoolStory {
     }
 
     /// The pool as often as a member.
-    fn any_worker(&mut self) -> usize {
+    pub(super) fn any_worker(&mut self) -> usize {
         let (pool, dice) = (self.story().only_copy(), &mut self.world().dice);
         if dice.percent(50) { pool } else { MEMBERS.start + dice.below(MEMBERS.len()) }
     }
