@@ -11,15 +11,32 @@ The verdicts come from reading, unless they name a run. No mutant was run.
 | After a gap, the checker excused all of P2. | A false exit code, or a failure that is signed as a success. | Both count as P5, which no gap excuses. |
 | `an_expired_request_leaves_no_sealed_inputs…` | It looked at the spool only after a later job. | It looks after each expiry. |
 
+## Mended after the merge
+
+A model made these changes, and nobody else has read them. No mutant was run against them.
+
+| Test | Remedy |
+|---|---|
+| The pool story after a gap | Once the gap is mended, another storm follows, and its jobs have every promise. |
+| `a_tree_with_one_mirror_is_whole_on_the_worker_too` | The disk gains only the blocks that the folder gives back, in place of 400 MiB. |
+| A forgotten segment that is stored anew | The checker believes that only if a mirror's disk has pieces of it. |
+| Older stories with sure tasks | They leave undeliverable files again, but for one story whose job must succeed. |
+| `a-dead-former-mirror-holds-up-a-finished-run` | A third case kills the worker after early segments have left. |
+| The pipeline's example | The script checks the last step and the exit codes too. |
+| The deleted test of `is_void` | `segments/early-bytes-of-no-result-are-deleted` has a waiting client pull scratch that is in no result. |
+
+One story became narrower. `a_hollow_folder_outlasts_a_restore_of_the_workers` requires a job that is not interrupted, while the simulator wrote over 4% of outputs.
+It had passed only because none of its seeds drew that, so nothing writes over its output now.
+
 ## Still weaker
 
 | Test | What it lets through |
 |---|---|
-| The pool story after a gap | The rest of P2, P3 and P6, even for later jobs, and a start after "unknown". A second start still fails. Only pool stories declare a gap, the random ones after a full audit. |
+| The pool story during a gap | The rest of P2, P3 and P6, and a start after "unknown", for jobs that were asked for before the owners had mended the gap. A second start still fails. |
+| `blobs/limits.rs` | It seals no early segments, since its 4 TiB of hashes are made up. |
 | The pool story after an edit of the roster | It waits ten minutes for the workers' next read, so it misses a shorter stall in that calm. |
 | `large_inputs_have_a_stable_content_hash…` | The change is detected, but the error need not name the file. Without a listing, a tree cannot say which it is. |
 | `download` in the worker's blob tests | It passes the listing. Without one, checking a finished download now fetches the first chunk. |
-| The deleted test of `is_void` | The function is gone. `discard_early` has a test, but the choice to call it when a job has no result lost its own. |
 | The deleted tests of the semaphore | The semaphore is gone. Only the flood exercises its successor on real processes. |
 | The simulator's mix | Three new stories take one seed in ten from older ones. |
 

@@ -64,7 +64,7 @@ This branch was meant to be 0.5.0, which was then released without it.
   form has not been run. `mutate.py --check` sees only that a mutant applies, so more may have gone stale.
 - F2, F3 at its full size, `--control` and 100,000 seeds were not run. The simulator's 2,000 seeds passed at 2f787cd1.
 - Outside files of tests, the Rust under `crates/` and `python/src` grew from 94,190 lines in 0.4.0 to about 130,000.
-- A second reader found these tests weaker than at 6c7ae164, and they have not been mended:
+- A second reader found these tests weaker than at 6c7ae164, and [most have since been mended](changed-tests-of-segments-and-pools.md#mended-after-the-merge):
   - `a_tree_with_one_mirror_is_whole_on_the_worker_too` gets more room once sealing in place has begun, since the fake disk does not count freed blocks.
   - `a-dead-former-mirror-holds-up-a-finished-run` covers no early segments.
   - The simulator takes a worker's word that a forgotten blob was stored anew, and stories with sure tasks leave no undeliverable files.

@@ -55,6 +55,8 @@ fn no_hole_is_made_before_the_listing_is_sealed() -> Result<(), Violation> {
 fn a_hollow_folder_outlasts_a_restore_of_the_workers() -> Result<(), Violation> {
     for seed in 0..6 {
         let (mut story, mut backup, job) = Story::with_a_job_of(seed, LARGE)?;
+        // Output that is changed is rightly interrupted.
+        story.world.tampering_percent = 0;
         story.step_until_it_has_holes(job)?;
         let world = &mut story.world;
         world.stop(WORKER, Stop::Kill);

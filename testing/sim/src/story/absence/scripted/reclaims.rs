@@ -33,6 +33,8 @@ impl Absence {
 fn a_reclaimed_worker_returns_to_its_queue_and_to_what_was_left() -> Told {
     for (seed, how) in (0..).zip([Return::OwnDisk, Return::Wakes, Return::OwnDisk]) {
         let mut it = Absence::with_large_results(seed)?;
+        // The queued job must succeed.
+        it.world().has_undeliverable_files = false;
         it.story.order(&Command::Pause { task: None })?;
         let drafts = vec![it.reagent(), it.reagent()];
         let queue = it.world().submit(OWNER, drafts);
