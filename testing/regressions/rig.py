@@ -37,6 +37,14 @@ exit "$5"
 """
 
 
+def as_a_set(args):
+    """With CANCELS=sets, a cancel of one job names it twice, and so goes as a set. CANCELS=queued adds --queued."""
+    way = os.environ.get("CANCELS")
+    if not way or args[:1] != ("cancel",) or "--queued" in args:
+        return args
+    return (*args, "--queued") if way == "queued" else (*args[:2], *args[1:])
+
+
 def need(holds, what):
     if not holds:
         sys.exit(what)
@@ -248,7 +256,7 @@ class Rig:
         self.note("start", name, *args)
         with open(self.dir / f"{name}.out", "ab") as out, open(self.dir / f"{name}.err", "ab") as err:
             self.processes[name] = subprocess.Popen(
-                [BINARY, *map(str, args)],
+                [BINARY, *map(str, as_a_set(args))],
                 env=self.env(user) | (env or {}),
                 cwd=self.dir,
                 stdout=out,
@@ -264,13 +272,15 @@ class Rig:
 
     def cli(self, *args, user="alice", ok=True):
         done = subprocess.run(
-            [BINARY, *map(str, args)],
+            [BINARY, *map(str, as_a_set(args))],
             env=self.env(user),
             cwd=self.dir,
             capture_output=True,
             text=True,
             timeout=300,
         )
+        if as_a_set(args) != args:
+            done.stdout = "".join(dict.fromkeys(done.stdout.splitlines(keepends=True)))
         self.note(f"{user} got {done.returncode}:", *args[:12], repr(done.stderr.strip()))
         need(
             not ok or done.returncode == 0,

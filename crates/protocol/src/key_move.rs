@@ -30,7 +30,7 @@ pub enum Standing {
     /// The key's job is open, or may have started.
     #[n(2)]
     Taken(#[n(0)] JobId),
-    /// The user has no grant, and is told nothing.
+    /// The user has no grant, or the journal may have lost keys.
     #[n(3)]
     Withheld,
 }

@@ -104,8 +104,12 @@ pub enum Wish {
     Extends(#[n(0)] JobId, #[n(1)] JobId),
     #[n(8)]
     CancelSet(#[n(0)] cancel_set::Part),
+    /// Like [`Self::Cancel`], but spares a job that has started.
     #[n(9)]
     CancelQueued(#[n(0)] Signed),
+    /// The same for [`Self::CancelId`].
+    #[n(10)]
+    CancelQueuedId(#[n(0)] JobId),
 }
 
 /// A mirror's answer to an item.
@@ -253,7 +257,13 @@ impl compat::Message for Wish {
     }
 
     fn may_skip_fields(&self) -> bool {
-        !matches!(self, Self::CancelId(_) | Self::CancelSet(_) | Self::CancelQueued(_))
+        !matches!(
+            self,
+            Self::CancelId(_)
+                | Self::CancelSet(_)
+                | Self::CancelQueued(_)
+                | Self::CancelQueuedId(_)
+        )
     }
 }
 

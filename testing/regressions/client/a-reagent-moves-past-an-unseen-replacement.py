@@ -43,6 +43,8 @@ def case_the_first_worker_is_still_pulling_the_replacements_inputs():
 def case_the_replacement_is_made_after_the_move():
     with Rig() as rig:
         cancel_a_typo(rig), move(rig), lose_the_workers_disk(rig)
+        # Otherwise this home would ask `spare`, and the first worker would not be tested.
+        rig.cli("remove", "spare")
         job = rig.job("run", "w", *FC1, "--replace")
         need_one_start(rig)
         need(job["state"] == "conflict" and "taken to another worker" in job["note"], f"{job}")

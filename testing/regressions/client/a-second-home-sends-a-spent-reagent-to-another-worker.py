@@ -79,7 +79,9 @@ def case_a_reagent_that_never_started_can_move():
         rig.cli("submit", "w", *FC1), rig.cli("cancel", "w/FC1", ok=False)
         until(lambda: rig.job("status", "w/FC1", user=HOME).get("started") is False, "the cancel")
         rig.kill("w")
-        rig.cli("run", "v", *FC1, user=HOME)
+        # Another home may have replaced that job, which only its worker can rule out.
+        need("--replace" in is_stopped(rig, "run", "v", *FC1) and not rig.starts(), "it moved unasked")
+        start(rig), rig.cli("run", "v", *FC1, user=HOME)
         started_once(rig)
 
 

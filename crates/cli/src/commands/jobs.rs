@@ -493,7 +493,7 @@ async fn follow(
 }
 
 /// A job that ends at once gets no commentary.
-async fn narrate(client: &Client, id: JobId) -> Error {
+pub(super) async fn narrate(client: &Client, id: JobId) -> Error {
     let (mut told, mut bar) = (String::new(), None);
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use sealrun_client::{Client, Job, JobState, Reach};
+use futures_util::future::OptionFuture;
+use sealrun_client::{Client, Given, Job, JobState, Reach};
 use sealrun_protocol::JobId;
 
 use super::describe;
@@ -46,7 +47,11 @@ pub async fn cancel(client: &Client, args: Cancel, format: Format) -> Result<Exi
     let start = limit.start_later(client);
     let ids = client.cancel_many(set.jobs, reach(queued)).await.context("no job was cancelled")?;
     let jobs = cancelled(client, &ids, leave, &start()?).await?;
-    jobs.iter().try_for_each(|job| format.confirm(job, describe::verdict(job)))?;
+    for job in &jobs {
+        if format.tell(job, describe::verdict(job))? {
+            client.given(job, Given::Output);
+        }
+    }
     Ok(summarise(&jobs))
 }
 
@@ -59,7 +64,15 @@ pub async fn cancelled(
 ) -> Result<Vec<Job>> {
     let unanswered =
         "the cancels are saved, but the jobs may yet start; `sealrun resume` sends them";
-    stop.within(client.all_cancelled(ids, leave)).await.transpose().context(unanswered)?;
+    let answers = async {
+        // The back of the queue shows what the set waits for.
+        let story = OptionFuture::from(ids.last().map(|&id| jobs::narrate(client, id)));
+        tokio::select! {
+            answered = client.all_cancelled(ids, leave) => answered,
+            Some(error) = story => Err(error),
+        }
+    };
+    stop.within(answers).await.transpose().context(unanswered)?;
     client.views(ids).await.context(unanswered)
 }
 

@@ -6,9 +6,9 @@ use super::{
     submit::Outline,
     updates::Goal,
 };
-use crate::{Error, Job, Result, core::Draft};
+use crate::{Error, Job, Result};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use sealrun_protocol::{Address, JobId, cancel_set::Reach};
+use sealrun_protocol::{Address, JobId, cancel_set::Reach, job::Payload};
 use std::collections::{HashMap, HashSet};
 
 /// A job from another machine takes a round trip or two to find.
@@ -48,12 +48,20 @@ impl Client {
     }
 
     /// Like [`Client::cancel_many`], for the jobs that these specs have led to, or would. Each needs a
-    /// key or an [intent](Spec::intent).
-    pub async fn cancel_specs(&self, specs: Vec<Spec>, reach: Reach) -> Result<Vec<JobId>> {
+    /// key, an [intent](Spec::intent), or the job that its worker has named for it.
+    pub async fn cancel_specs(
+        &self,
+        specs: Vec<(Spec, Option<JobId>)>,
+        reach: Reach,
+    ) -> Result<Vec<JobId>> {
         let workers =
-            &self.fresh_workers(specs.iter().map(|it| it.worker.clone()).collect()).await?;
-        let target = |(index, spec): (usize, Spec)| async move {
-            self.spec_target(workers[&spec.worker], spec).await.map_err(Error::at_index(index))
+            &self.fresh_workers(specs.iter().map(|it| it.0.worker.clone()).collect()).await?;
+        let target = |(index, (spec, job)): (usize, (Spec, _))| async move {
+            let worker = workers[&spec.worker];
+            match job {
+                Some(job) => Ok(Target::Found(worker, job)),
+                None => self.spec_target(worker, spec).await.map_err(Error::at_index(index)),
+            }
         };
         let targets = stream::iter(specs).enumerate().map(target).buffered(LOOKUPS_AT_ONCE);
         self.cancel_targets(targets.try_collect().await?, reach).await
@@ -105,9 +113,20 @@ impl Client {
     async fn cancel_targets(&self, targets: Vec<Target>, reach: Reach) -> Result<Vec<JobId>> {
         // In one turn at the outbox, since the set's jobs go on starting meanwhile.
         let narrow = |transaction: &mut Transaction| {
-            targets.into_iter().map(|it| transaction.narrow(it)).collect()
+            let workers = targets.iter().map(|it| transaction.worker_of(it));
+            let workers: HashSet<_> = workers.collect::<Result<_>>()?;
+            let narrowed = targets.into_iter().map(|it| transaction.narrow(it));
+            Ok((narrowed.collect::<Result<Vec<_>>>()?, workers))
         };
-        let narrowed: Vec<_> = self.look(narrow).await?;
+        let (narrowed, workers) = self.look(narrow).await?;
+        for worker in workers {
+            let what = "cancel several jobs at once, or with --queued";
+            // It may have been upgraded since its card was saved.
+            if self.refuse_old(worker, what).is_err() {
+                self.freshen(worker, &[]).await?;
+                self.refuse_old(worker, what)?;
+            }
+        }
         let ask = |(target, is_in_doubt)| async move {
             match target {
                 Target::Key(worker, key, _) if is_in_doubt => {
@@ -136,15 +155,24 @@ impl Client {
     }
 
     async fn spec_target(&self, worker: Address, spec: Spec) -> Result<Target> {
-        let Outline { mut draft, urls, .. } =
+        let contents = spec.contents;
+        let Outline { mut draft, files, urls, .. } =
             self.outline(worker, Spec { leave: false, ..spec })?;
-        // A row whose sources are neither accepted nor left was never sent.
-        if let Some(intent) = draft.intent
-            && let Ok(sources) = self.named_sources((worker, None), urls).await
-        {
-            let mut sent = Draft { sources, ..draft.clone() };
-            self.keep_earlier_names(&mut sent).await?;
-            draft.intent = Some(self.intent_for_sources(intent, &sent).await?);
+        // The worker finds a row's job only for the same work, so the cancel has the digest of its files.
+        if let Some(contents) = contents.filter(|_| !files.is_empty()) {
+            draft.inputs = Some(Payload::Inline(Vec::new()));
+            draft.plain_inputs = Some([contents; 2]);
+        }
+        if let Some(intent) = draft.intent {
+            match self.named_sources((worker, None), urls).await {
+                Ok(sources) => {
+                    draft.sources = sources;
+                    self.keep_earlier_names(&mut draft).await?;
+                    draft.intent = Some(self.intent_for_sources(intent, &draft).await?);
+                }
+                // A row whose sources are neither accepted nor left was never sent.
+                Err(_) => draft.row = None,
+            }
         }
         Ok(Target::Row(draft.into()))
     }

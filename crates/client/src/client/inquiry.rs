@@ -13,15 +13,16 @@ impl Client {
         workers: &BTreeMap<String, Address>,
     ) -> Result<()> {
         let mut wanted = BTreeMap::<_, BTreeSet<&String>>::new();
-        for Spec { worker, task, key, .. } in
+        for Spec { worker, task, key, replace, .. } in
             specs.iter().filter(|it| it.key.is_some() && !it.again)
         {
-            wanted.entry((workers[worker], task)).or_default().extend(key);
+            wanted.entry((workers[worker], task, replace.is_some())).or_default().extend(key);
         }
-        wanted.retain(|(worker, task), _| self.state().core.must_inquire(*worker, task));
+        wanted.retain(|(worker, task, _), _| self.state().core.must_inquire(*worker, task));
         let mut inquiries = Vec::new();
-        for ((worker, task), keys) in wanted {
-            let keys = self.unused_keys(worker, keys.into_iter().cloned().collect()).await?;
+        for ((worker, task, replaces), keys) in wanted {
+            let keys = keys.into_iter().cloned().collect();
+            let keys = if replaces { keys } else { self.unused_keys(worker, keys).await? };
             inquiries.extend(self.state().core.inquire(worker, task, keys, Now::system()));
         }
         if !inquiries.is_empty() {

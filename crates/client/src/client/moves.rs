@@ -111,12 +111,11 @@ impl Client {
         if self.state().core.is_silent(worker, now) {
             return None;
         }
-        let takes_replacements =
-            || self.state().core.book().worker(worker)?.card.as_ref()?.takes_replacements;
-        if takes_replacements().is_none() {
+        let takes_replacements = || self.state().core.book().takes_replacements(worker);
+        if !takes_replacements() {
             // It may have been upgraded since its card was saved.
             self.freshen(worker, &[]).await.ok().filter(|is_fresh| *is_fresh)?;
-            if takes_replacements().is_none() {
+            if !takes_replacements() {
                 return Some(Standing::Unused);
             }
         }

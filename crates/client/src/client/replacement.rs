@@ -3,7 +3,7 @@
 use super::{Client, Spec, cancels::LOOKUPS_AT_ONCE};
 use crate::{
     Error, Job, JobState, Result,
-    core::{Draft, Entry},
+    core::{Draft, Entry, PlanError},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{
@@ -88,8 +88,17 @@ impl Client {
         self.over(self.resolve(id).await?).await
     }
 
+    /// Fails if the worker, by its last card, knows neither replacements nor sets of cancels.
+    pub(super) fn refuse_old(&self, worker: Address, what: &'static str) -> Result<()> {
+        let state = self.state();
+        let book = state.core.book();
+        let old = || PlanError::Outdated { worker: book.name_of(worker), what }.into();
+        book.takes_replacements(worker).then_some(()).ok_or_else(old)
+    }
+
     async fn choose_one(&self, worker: Address, spec: &Spec) -> Result<Choice> {
         let key = spec.key.as_ref().ok_or_else(|| Error::BadReplace("give its key".into()))?;
+        self.refuse_old(worker, "replace a job")?;
         if let Some(Replace::Job(id)) = &spec.replace {
             let old = self.job_to_replace(id).await?;
             if old.worker_address != worker

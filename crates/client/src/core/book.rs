@@ -202,6 +202,8 @@ impl Book {
     /// ledger in which that would have.
     fn later_holder(&self, job: JobId) -> Option<JobId> {
         let entry = self.job(job).filter(|it| it.receipt.is_none() && it.needed_key())?;
+        // A replacement comes after the job that has its key, whatever the clocks say.
+        entry.replaces().is_none().then_some(())?;
         let epoch = |entry: &Entry| entry.request.as_ref().map(|(request, _)| request.epoch);
         let holder = self.keyed(entry.worker, entry.key.as_ref()?).find(|(_, it)| {
             it.key_scope() == Some(KeyScope::Worker)
@@ -442,6 +444,7 @@ impl Book {
                 self.set(job, |entry| entry.seen = true);
             }
             Fact::Again => self.set(job, |entry| entry.again = true),
+            Fact::Moved => self.set(job, |entry| entry.has_moved = true),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

@@ -39,6 +39,8 @@ pub struct Entry {
     pub reported: bool,
     pub deleted: bool,
     pub replaced: bool,
+    /// See [`Fact::Moved`].
+    pub(super) has_moved: bool,
     pub left: bool,
     pub cancel_left: bool,
     /// See [`Fact::Item`].
@@ -271,6 +273,7 @@ impl Entry {
             (self.reported, Fact::Reported),
             (self.deleted, Fact::Deleted),
             (self.replaced, Fact::Replaced),
+            (self.has_moved, Fact::Moved),
             (self.left, Fact::Left),
             (self.again, Fact::Again),
             (self.seen, Fact::Seen),

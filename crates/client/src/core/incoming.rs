@@ -5,6 +5,7 @@ use bytes::Bytes;
 use sealrun_protocol::{
     Address, JobId, Now,
     job::{Blob, Request, Statement, Verdict},
+    key_move::{Question, Standing},
     message::{Card, ClientMessage, Progress, WorkerMessage},
     signed::Signed,
 };
@@ -68,6 +69,11 @@ impl Core {
             WorkerMessage::Lacking(job, blobs) => _ = self.handle_lacking(worker, job, &blobs, now),
             WorkerMessage::Loan(ticket, loan) => _ = self.handle_loan(worker, ticket, *loan),
             WorkerMessage::Missing(job) => self.handle_missing(worker, job),
+            WorkerMessage::Move(Question { is_leaving: true, .. }, Standing::Unstarted(job, _))
+                if self.entry(worker, job).is_some_and(|it| !it.has_moved) =>
+            {
+                self.save(Record::Job(job, Fact::Moved));
+            }
             WorkerMessage::CancelSet(part) => self.handle_cancel_set(worker, part),
             WorkerMessage::Progress(job, progress, preview) => {
                 self.handle_progress(worker, job, progress, preview)

@@ -132,6 +132,10 @@ pub enum Fact {
     /// Like [`Fact::CancelLeft`], for one that spares a job that has started.
     #[n(71)]
     QueuedCancelLeft,
+    /// Its worker has [counted a move](sealrun_protocol::key_move) of its key, and so takes no
+    /// replacement from a home that does not know where that went.
+    #[n(72)]
+    Moved,
 }
 
 impl Fact {

@@ -14,6 +14,11 @@ impl Entry {
 }
 
 impl Book {
+    /// By the worker's last card. One that does also takes sets of cancels.
+    pub fn takes_replacements(&self, worker: Address) -> bool {
+        self.worker(worker).and_then(|it| it.card.as_ref()?.takes_replacements) == Some(true)
+    }
+
     /// A job that has this one's key now, or a request that may yet take it. The jobs with that key
     /// must be in the book.
     pub fn replacement_of(&self, job: JobId) -> Option<(JobId, &Entry)> {

@@ -10,7 +10,7 @@ use crate::state::{
     record::Record,
 };
 use sealrun_protocol::{
-    JobId,
+    Address, JobId,
     cancel_set::{Member, Part, Reach},
     job::State,
     limits::MAX_LIFETIME_MS,
@@ -50,6 +50,14 @@ impl<D: Disk> Worker<D> {
         }
     }
 
+    /// A user's cancel of their own job, or of the one that it is an alias of, alone or in a set.
+    pub(super) fn cancel_for(&mut self, user: Address, job: JobId) -> Result {
+        let Some(by) = self.state.grant_of(user).map(|it| it.id) else { return Ok(()) };
+        let target = self.original(job)?;
+        self.end_hold_on_work(target, by)?;
+        self.cancel(target, "cancelled by its user")
+    }
+
     /// Limits what the cancels that `work` causes may stop.
     pub(super) fn with_reach<T>(&mut self, reach: Reach, work: impl FnOnce(&mut Self) -> T) -> T {
         let usual = mem::replace(&mut self.cancel_reach, reach);
@@ -86,15 +94,15 @@ impl<D: Disk> Worker<D> {
             let Member { job, reach, .. } = member;
             let known = self.state.job_of(user, &job);
             if known.is_some() {
-                jobs.push((self.original(job)?, reach));
+                jobs.push((self.original(job)?, user, reach));
             }
             answered.extend(known.map_or(is_declared, |it| it.phase.is_final()).then_some(job));
         }
-        jobs.sort_by_cached_key(|(job, _)| self.scheduler.get(job).map(|it| it.cancel_rank()));
-        for (job, reach) in jobs {
+        jobs.sort_by_cached_key(|(job, ..)| self.scheduler.get(job).map(|it| it.cancel_rank()));
+        for (job, user, reach) in jobs {
             // A task that has ended keeps its output.
             if self.scheduler.get_mut(&job).is_some_and(|it| it.outcome_mut().is_none()) {
-                self.with_reach(reach, |worker| worker.cancel(job, "cancelled by its user"))?;
+                self.with_reach(reach, |worker| worker.cancel_for(user, job))?;
             }
         }
         let mut records = answered.into_iter().map(cancel_sets::Record::Answered);

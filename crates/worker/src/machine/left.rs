@@ -46,9 +46,9 @@ pub struct Left {
     unrecorded: Vec<Undecided>,
     /// How many keys were spent when those were last looked at.
     keys_spent: usize,
-    /// Cancels by key that have expired, or whose keys somebody else has, cannot spend them. They are
-    /// answered after their user's left requests for that key, and cancel those. So it is with a cancel
-    /// by ID whose job has no record.
+    /// Cancels by key that have expired, or whose keys somebody else or an ended job has, cannot spend
+    /// them. They are answered after their user's left requests for that key, and cancel those. So it
+    /// is with a cancel by ID whose job has no record.
     deferred: Vec<Undecided>,
     /// Those that have found their keys taken, and have yet to join them.
     beaten: BTreeSet<JobId>,
@@ -127,7 +127,9 @@ impl Left {
             Wish::Cancel(_) | Wish::CancelId(_) | Wish::Extends(..) => {
                 self.cancels.push_back(undecided)
             }
-            Wish::CancelSet(_) | Wish::CancelQueued(_) => self.cancels.push_front(undecided),
+            Wish::CancelSet(_) | Wish::CancelQueued(_) | Wish::CancelQueuedId(_) => {
+                self.cancels.push_front(undecided)
+            }
             Wish::Announce(..) | Wish::Submit(_) => self.due.push_back(undecided),
         }
     }
@@ -333,13 +335,15 @@ impl<D: Disk> Worker<D> {
         for wish in wishes {
             let (wish, reach) = match wish {
                 Wish::CancelQueued(signed) => (Wish::Cancel(signed), Reach::Queued),
+                Wish::CancelQueuedId(job) => (Wish::CancelId(job), Reach::Queued),
                 wish => (wish, Reach::Running),
             };
             let (job, key) = match &wish {
                 Wish::CancelSet(part) => (JobId(part.id.set.0), None),
-                Wish::Announce(job, _) | Wish::CancelId(job) | Wish::Extends(job, _) => {
-                    (*job, None)
-                }
+                Wish::Announce(job, _)
+                | Wish::CancelId(job)
+                | Wish::CancelQueuedId(job)
+                | Wish::Extends(job, _) => (*job, None),
                 Wish::Submit(signed) | Wish::Cancel(signed) | Wish::CancelQueued(signed) => {
                     let request = Request::verify(signed, &mut verifier, self.identity.address());
                     // Only a fenced copy can lack a genuine grant, and no mirror obeys that one.
@@ -384,10 +388,15 @@ impl<D: Disk> Worker<D> {
         // A mirror that was away may bring back one that has had its answer.
         let is_new =
             !self.state.jobs.contains_key(&it.job) && !self.may_have_dropped(it.job, deadline_ms);
+        let is_by_key = action == Action::CancelKey;
         let grant =
-            self.state.grant_of(user).filter(|_| is_new && (is_expired || is_beaten)).cloned();
+            self.state.grant_of(user).filter(|_| is_new && (is_by_key || is_beaten)).cloned();
         let Some((grant, key)) = grant.zip(key) else { return Ok(false) };
-        Ok(!matches!(self.spent(&grant, &key, None, None)?, Some(Spent::Own(_))))
+        Ok(match self.spent(&grant, &key, None, None)? {
+            // A left request may replace a job that is over.
+            Some(Spent::Own(used)) => is_by_key && self.scheduler.get(&used.job).is_none(),
+            _ => is_expired || is_beaten,
+        })
     }
 
     /// A copy of a cancel by key may have come through the relay first, and been refused as expired.
@@ -424,9 +433,10 @@ impl<D: Disk> Worker<D> {
         let request = match wish {
             _ if self.state.grant_of(user).is_some() => return Ok(()),
             Wish::Announce(..) | Wish::Submit(_) | Wish::Extends(..) => return Ok(()),
+            // Each member's own cancel is left before its user is told of any.
             Wish::CancelSet(_) => return Ok(()),
             Wish::Cancel(signed) | Wish::CancelQueued(signed) => understood(signed)?,
-            Wish::CancelId(_) => None,
+            Wish::CancelId(_) | Wish::CancelQueuedId(_) => None,
         };
         let own = self.state.grants.values().filter(|it| it.address == user);
         for grant in Vec::from_iter(own.cloned()) {
@@ -435,7 +445,8 @@ impl<D: Disk> Worker<D> {
                 request.as_ref().filter(|_| self.scheduler.get(&target).is_none())
             {
                 let spent = request.key.as_ref().map(|key| self.spent(&grant, key, None, None));
-                match spent.transpose()?.flatten() {
+                let is_kept = |it: &Spent| !matches!(it, Spent::Own(it) if request.replaced() == Some(it.job));
+                match spent.transpose()?.flatten().filter(is_kept) {
                     Some(Spent::Own(used)) => target = used.job,
                     // One that has had its answer touches no later request.
                     None if !self.state.jobs.contains_key(&job) => {
@@ -499,8 +510,10 @@ impl<D: Disk> Worker<D> {
             Wish::CancelSet(part) => {
                 return self.take_cancel_set(caller, part.clone()).map(|()| true);
             }
-            Wish::CancelId(_) if is_own(self) => self.cancel_known(caller, *job)?,
-            Wish::CancelId(_) => return Ok(true),
+            Wish::CancelId(_) | Wish::CancelQueuedId(_) if is_own(self) => {
+                self.with_reach(*reach, |worker| worker.cancel_known(caller, *job))?
+            }
+            Wish::CancelId(_) | Wish::CancelQueuedId(_) => return Ok(true),
             Wish::Extends(_, first) => {
                 return self.note_extension(caller.user, *job, *first).map(|()| true);
             }

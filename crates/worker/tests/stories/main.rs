@@ -14,6 +14,7 @@ mod replies;
 mod retention;
 mod rows;
 mod scheduling;
+mod sets;
 mod settings;
 mod sharing;
 mod space;

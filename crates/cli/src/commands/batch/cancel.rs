@@ -22,7 +22,9 @@ pub async fn run(
     let (known, unknown): (Vec<_>, Vec<_>) = (0..rows.len()).partition(is_known);
     let spec =
         |&at: &usize| Spec { intent: series.intents[at].map(|it| it.0), ..args.spec(&rows[at]) };
-    let ids = client.cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued)).await;
+    let ids = client
+        .cancel_specs(known.iter().map(|at| (spec(at), None)).collect(), sets::reach(args.queued))
+        .await;
     let ids = ids.map_err(|error| match error {
         Error::Spec { index, source } => {
             anyhow!(*source).context(format!("row {}", rows[known[index]].row))

@@ -15,6 +15,8 @@ use sealrun_protocol::{
 /// One thing that a set of cancels names.
 pub enum Target {
     Job(JobId),
+    /// One that this worker has named for a row, and that the home may lack.
+    Found(Address, JobId),
     /// With the user's job that the worker has just named for it.
     Key(Address, String, Option<JobId>),
     /// A row with an intent, or one with a key before it is [narrowed](Transaction::narrow). If it has
@@ -73,6 +75,18 @@ impl Transaction<'_> {
         self.send_cancels(members.into_iter().chain(plan.jobs.iter().copied()));
         let mut new = plan.jobs.into_iter();
         Ok(answers.into_iter().filter_map(|job| job.or_else(|| new.next())).collect())
+    }
+
+    pub fn worker_of(&mut self, target: &Target) -> Result<Address> {
+        match *target {
+            Target::Found(worker, _) | Target::Key(worker, ..) => Ok(worker),
+            Target::Row(ref draft) => Ok(draft.worker),
+            Target::Job(job) => {
+                self.recall(job)?;
+                let worker = self.state().core.book().job(job).map(|it| it.worker);
+                worker.ok_or_else(|| Error::NoSuchJob(job.to_string()))
+            }
+        }
     }
 
     /// What the home knows of a target, and whether the worker should be asked which job has its key.
@@ -141,6 +155,15 @@ impl Transaction<'_> {
                 let jobs = self.state().core.book().with_twins(job);
                 let answering = jobs.last().copied().unwrap_or(job);
                 (jobs, Answer::Job(answering))
+            }
+            Target::Found(worker, job) => {
+                match self.recall(job) {
+                    Err(Error::NoSuchJob(_)) => {
+                        self.commit(vec![Record::Job(job, Fact::Found(worker, None))])?
+                    }
+                    recalled => recalled?,
+                }
+                (vec![job], Answer::Job(job))
             }
             Target::Key(worker, key, spent_by) => {
                 self.recall_key(worker, &key)?;

@@ -98,9 +98,14 @@ impl Book {
         self.keyed(other, key).any(|(_, it)| it.again && it.made_ms.is_some())
     }
 
-    /// Whether that worker has signed that no job of its own has consumed the key, or will.
+    /// Whether that worker has signed that no job of its own has consumed the key, or will, and no
+    /// replacement from another home can take that back.
     fn never_will(&self, other: Address, key: &str) -> bool {
-        let is_freed = |it: &Entry| it.never_started() && it.key_scope() == Some(KeyScope::Worker);
+        let is_freed = |it: &Entry| {
+            it.never_started()
+                && it.key_scope() == Some(KeyScope::Worker)
+                && (it.has_moved || !self.takes_replacements(other))
+        };
         self.keyed(other, key).any(|(_, it)| is_freed(it))
     }
 }

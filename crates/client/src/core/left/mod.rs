@@ -391,11 +391,7 @@ impl Core {
                 (Step::CancelQueued, Some((_, signed))) => {
                     (Wish::CancelQueued(signed), MAX_LIFETIME_MS)
                 }
-                // Its set has said all that there is to say.
-                (Step::CancelQueued, None) => {
-                    self.end_step(job, step, Ok(()), now);
-                    continue;
-                }
+                (Step::CancelQueued, None) => (Wish::CancelQueuedId(job), MAX_LIFETIME_MS),
                 (_, None) => continue,
                 (_, Some((request, signed))) => (
                     match step {

@@ -173,8 +173,12 @@ impl<D: Disk> Worker<D> {
     ) -> bool {
         let Case { cancel, ref grant, .. } = *case;
         let job = case.head.job;
-        let is_beaten =
-            matches!(decision, Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)));
+        let is_beaten = match *decision {
+            Decision::Settle(Verdict::Held(_) | Verdict::Claimed(..)) => true,
+            // A left request may replace a job that is over.
+            Decision::Settle(Verdict::Alias(first)) => self.scheduler.get(&first).is_none(),
+            _ => false,
+        };
         // A copy that was left would stop more.
         let is_void = (is_spared
             || matches!(

@@ -126,11 +126,7 @@ impl<D: Disk> Worker<D> {
 
     /// Cancels a job that has a record, or the job that it is an alias of.
     pub(super) fn cancel_known(&mut self, caller: Caller, job: JobId) -> Result {
-        if let Some(by) = self.state.grant_of(caller.user).map(|it| it.id) {
-            let target = self.original(job)?;
-            self.end_hold_on_work(target, by)?;
-            self.cancel(target, "cancelled by its user")?;
-        }
+        self.cancel_for(caller.user, job)?;
         self.watch(caller.session, job, true);
         Ok(())
     }

@@ -59,6 +59,11 @@ pub struct Inherited {
 }
 
 impl KeyUse {
+    /// Whether it took the key while that named no reagent, and so perhaps from a job that ran.
+    pub(super) fn may_follow_a_run(&self) -> bool {
+        !self.replaced.is_empty() && self.entry.scope != Some(KeyScope::Worker)
+    }
+
     /// All that can still be said of its job, once that has been dropped.
     pub fn verdict(&self) -> Option<Verdict> {
         self.expired.map(|summary| match summary.unknown {
@@ -108,6 +113,10 @@ impl<D: Disk> Worker<D> {
             return Ok(None);
         }
         let has_promise = self.state.jobs[&job].key_scope == Some(KeyScope::Worker);
+        if self.state.jobs[&job].has_replaced && !has_promise {
+            let why = "its task now needs a key, and the job that it replaces may have run";
+            return Ok(Some(why.into()));
+        }
         for other in self.shared_uses_of(job)?.into_iter().filter(|other| other.job != job) {
             // Version 0.2 could promise two numberings of one key. The first to start has it.
             let is_equal = has_promise && self.scheduler.get(&other.job).is_some();
@@ -134,6 +143,7 @@ impl<D: Disk> Worker<D> {
                 continue;
             }
             let started = match entry.home {
+                _ if used.as_ref().is_some_and(KeyUse::may_follow_a_run) => None,
                 KeyHome::Job(job) if self.state.jobs[&job].phase == Phase::Ended => {
                     self.outcome(job, self.state.jobs[&job])?.started
                 }
@@ -259,6 +269,7 @@ impl<D: Disk> Worker<D> {
             summary,
             moves: used.moves,
             scope: used.entry.scope,
+            may_follow_a_run: used.may_follow_a_run(),
             is_reagent: self.is_shared(used)
                 || used.work.task().into_iter().chain([next_task]).any(was_keyed),
         })
@@ -512,7 +523,9 @@ impl<D: Disk> Worker<D> {
     }
 
     fn may_have_run(&mut self, used: &KeyUse) -> Result<bool> {
-        if let Some(summary) = used.expired {
+        if used.may_follow_a_run() {
+            return Ok(true);
+        } else if let Some(summary) = used.expired {
             return Ok(summary.started != Some(false));
         }
         let known = self.state.jobs[&used.job];

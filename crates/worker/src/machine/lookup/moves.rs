@@ -16,7 +16,9 @@ use sealrun_storage::Disk;
 
 impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn answer_move(&mut self, caller: Caller, question: Question) -> Result {
-        let grant = self.state.grant_of(caller.user).cloned();
+        // A replacement may have run in the gap.
+        let grant =
+            self.state.grant_of(caller.user).filter(|_| !self.may_have_lost_keys()).cloned();
         let spent = grant.map(|it| self.spent(&it, &question.key, None, None)).transpose()?;
         let standing = match spent {
             None => Standing::Withheld,

@@ -15,6 +15,8 @@ pub struct Holder {
     pub moves: u32,
     /// For whom it spent the key when it was accepted.
     pub scope: Option<KeyScope>,
+    /// A job that had the key before it may have run.
+    pub may_follow_a_run: bool,
     /// Its key has ever named something consumed, or would for the new job.
     pub is_reagent: bool,
 }
@@ -46,6 +48,9 @@ impl Holder {
         Ruling::Refuse(match summary.started {
             _ if summary.unknown == Some(true) => {
                 "that job's end is unknown, so it cannot be replaced"
+            }
+            _ if self.is_reagent && self.may_follow_a_run => {
+                "an earlier job with this key may have used a reagent, so that job cannot be replaced"
             }
             Some(false) if asked.moves() != self.moves => {
                 "its reagent has since been taken to another worker; if it is back unused, say `again` (--again) too"

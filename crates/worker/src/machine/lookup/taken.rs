@@ -56,6 +56,6 @@ impl<D: Disk> Worker<D> {
             }
             (None, _) => None,
         };
-        Ok(started != Some(false) && !used.work.is_cancel())
+        Ok(started != Some(false) && !used.work.is_cancel() || used.may_follow_a_run())
     }
 }

@@ -10,7 +10,8 @@ use crate::{
 use sealrun_client::core::{Delay, Draft, Entry, Objection, PlanError, Record};
 use sealrun_protocol::{
     Address, Identity, JobId,
-    job::{Action, Request},
+    job::{Action, Replaces, Request},
+    key_move::Question,
     message::ClientMessage,
 };
 use sealrun_storage::fake::FakeDisk;
@@ -160,6 +161,30 @@ fn a_second_home_learns_of_a_reagent_from_its_worker_or_the_mirrors() -> Told {
     let left = story.send_key(FIRST, "reagent", "FC4", true);
     story.await_entry(FIRST, left, |it| it.left)?;
     story.expect_answers(&[("FC4", Said::Taken), ("FC5", Said::Free)])
+}
+
+#[test]
+fn a_word_that_a_job_never_started_frees_its_key_only_after_a_move() -> Told {
+    for has_moved in [false, true] {
+        let mut story = begin(0)?;
+        story.world.command(0, Command::Pause { task: None });
+        let typo = story.send_key(SECOND, "reagent", "FC1", false);
+        story.await_entry(SECOND, typo, |it| it.receipt.is_some())?;
+        story.world.cancel(SECOND, typo);
+        story.await_entry(SECOND, typo, |it| !it.is_open())?;
+        if has_moved {
+            let question = Question { number: 1, key: "FC1".into(), is_leaving: true };
+            story.world.query(SECOND, ClientMessage::Move(question));
+            story.idle(5)?;
+        }
+        let replaces = story.world.checker.outcome_digest(typo).map(|it| Replaces::First(typo, it));
+        let draft = Draft { key: Some("FC1".into()), replaces, ..story.draft("reagent") };
+        story.world.submit(FIRST, vec![draft]);
+        story.idle(5)?;
+        story.world.switch_off(WORKER);
+        story.expect_answers(&[("FC1", if has_moved { Said::Free } else { Said::Taken })])?;
+    }
+    Ok(())
 }
 
 #[test]
