@@ -34,3 +34,5 @@ so a client sets this one only if the card says that the worker knows trees.
 
 Most scripts about output have small results, and the large ones now became trees. So `run.py --results trees` makes a tree of every folder,
 and `--results blobs` makes none. The worker reads that from `SEALRUN_TEST_RESULTS`.
+
+We ran the scripts of `results/` and `runner/` with trees. 203 passed, and the four that failed need a small result or one blob for their set-up.

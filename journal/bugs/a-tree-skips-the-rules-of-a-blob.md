@@ -9,6 +9,6 @@
 | A folder got holes with no mark. After a restore of the journal, they could pass for output. | The mark is synced first. |
 | Trees and blobs each counted only their own kind in the room for sealing, and each tree could take the margin. | There is one account. |
 
-The last three were found by reading.
+The last three were found by reading. The shim's own question now catches a task's dropped writes first, so the script also writes a file after that.
 
 **Tests.** `testing/regressions/segments/a-large-result-whose-writes-were-dropped-succeeds.py`, and the stories that `testing/sim/mutants/trees.toml` names.
