@@ -214,8 +214,8 @@ impl Admin<'_> {
         };
         ensure!(
             self.edit(appoint).await?,
-            "nothing was changed, since another move of the coordinator came first. See `sealrun \
-             fleet coordinator`"
+            "the coordinator was not moved, since another move came first. See `sealrun fleet \
+             coordinator`"
         );
         if !self.fleet.roster().awaited_admins().is_empty() {
             self.fleet.repair().await?;

@@ -89,7 +89,7 @@ fn a_padded_key_counts_once_its_task_has_gained_require_key() -> Told {
 
 impl Lab {
     /// The first worker has it in its queue.
-    fn with_a_padded_job() -> Told<(Self, usize, JobId)> {
+    pub(super) fn with_a_padded_job() -> Told<(Self, usize, JobId)> {
         let mut lab = Self::with_hub(0)?;
         let key = lab.new_key();
         lab.command(0, Command::Pause { task: None });
@@ -110,7 +110,7 @@ impl Lab {
         Ok(self.world().lab.verdicts[&job].clone())
     }
 
-    fn expect_every_padding_taken(&mut self, key: usize) -> Told {
+    pub(super) fn expect_every_padding_taken(&mut self, key: usize) -> Told {
         for spelling in [BARE, TWIN, "A01-2"] {
             let verdict = self.decide(1, key, spelling)?;
             assert!(matches!(verdict, Verdict::Claimed(..)), "{spelling}: {verdict:?}");

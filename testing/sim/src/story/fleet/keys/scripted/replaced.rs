@@ -23,6 +23,19 @@ impl Lab {
         self.hide_all_since(&past);
     }
 
+    /// The worker then has yet to tell the coordinator of that cancel.
+    fn go_back_to_a_cancel_that_was_replaced(&mut self, old: JobId) -> Told {
+        self.instrument(0).out_of_reach = vec![self.instrument(HUB).identity.address()];
+        let request = self.orders[&old].request.clone();
+        self.world().tell_instrument(0, vec![ClientMessage::Cancel(request)]);
+        self.idle(3)?;
+        self.instrument(0).out_of_reach.clear();
+        let backup = self.back_up();
+        self.run_replacement(old)?;
+        self.go_back(backup);
+        Ok(())
+    }
+
     fn expect_no_second_run(&mut self, old: JobId) -> Told {
         self.calm()?;
         self.idle(40)?;
@@ -40,15 +53,17 @@ fn a_replaced_job_does_not_free_its_key_again() -> Told {
     let mut lab = Lab::with_hub(0)?;
     let key = lab.new_key();
     let old = lab.hold_in_queue(0, key)?;
-    lab.instrument(0).out_of_reach = vec![lab.instrument(HUB).identity.address()];
-    let request = lab.orders[&old].request.clone();
-    lab.world().tell_instrument(0, vec![ClientMessage::Cancel(request)]);
-    lab.idle(3)?;
-    lab.instrument(0).out_of_reach.clear();
-    let backup = lab.back_up();
-    lab.run_replacement(old)?;
-    lab.go_back(backup);
+    lab.go_back_to_a_cancel_that_was_replaced(old)?;
     lab.expect_no_second_run(old)
+}
+
+#[test]
+fn a_replaced_job_does_not_free_its_keys_bare_form() -> Told {
+    let (mut lab, key, old) = Lab::with_a_padded_job()?;
+    lab.go_back_to_a_cancel_that_was_replaced(old)?;
+    lab.calm()?;
+    lab.idle(40)?;
+    lab.expect_every_padding_taken(key)
 }
 
 #[test]
