@@ -47,6 +47,24 @@ to the first. So they wait for the third, or for a person's word. After a power 
 
 The model leaves out changes of hosts, which are [the journal's handovers](handover-model.md), and `vouch`, clocks and liveness.
 
+## Pins and a worker's later rules
+
+A worker's journal gained rules on old disks and left cancels after pins were designed. Joined as they stood, they stopped every takeover: a standby copies its log from
+the mirrors, so its disk always counts as one that went back.
+
+| A worker's rule | With pins | Evidence |
+|---|---|---|
+| A disk that went back needs every member's vote, and begins a census | Dropped, since both wait for the host that has died. Only a memo that is ahead of the log still asks for all three. | A copy that is restored with its mirror repeats no key, in 25,214 states. |
+| A start notes the members that are unheard since a reboot | Dropped, since a rebooted member does not count at all. | The searches above |
+| Any two members show that no cancel is left, and a job with a key waits for the third after a reboot | That doubt was forgotten at the next takeover. Reads now need the pins, and a new pin waits for a read. | [A job ran after its cancel](bugs/a-restored-host-hides-a-left-cancel.md) without either half, in the model and in a story. |
+| A gap may be only another copy's | It always counts as the copy's own, so a coordinator also asks the administrators. | Reading |
+
+The first search of cancels let a user leave one on any two mirrors at any time, and was stopped at 4 GB. It now takes only the pair and the time that can lose a copy. CI's has
+logs of four entries. Cancels were not searched with a clone, except to show the limit below.
+
+Two faults remain, and a test shows each. A host that is restored with its memory keeps its boot. A census at each takeover would find that, but would wait for the dead host's own
+worker. And a user can leave a cancel on a machine whose clone is the pinned one, since users do not know the pins.
+
 ## What was wrong at first
 
 | Mistake | Found by | Fix |

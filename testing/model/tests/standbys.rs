@@ -10,6 +10,10 @@ fn harmed(harm: Harm) -> Scenario {
     Scenario { takeovers: 1, entries: 5, harm: Some(harm), ..Scenario::default() }
 }
 
+fn cancelled(cancel: Cancel, harm: Harm) -> Scenario {
+    Scenario { cancel: Some(cancel), entries: 4, ..harmed(harm) }
+}
+
 fn search(scenario: Scenario, flaws: &[Flaw]) {
     let promise = if scenario.cancel.is_some() { OBEYS_CANCELS } else { STARTS_ONCE };
     for flaw in flaws.iter().copied().map(Some) {
@@ -43,7 +47,7 @@ fn a_copy_whose_own_disk_went_back_needs_only_two_pinned_mirrors() {
 
 #[test]
 fn a_restore_that_passes_for_a_reboot_hides_no_left_cancel() {
-    let scenario = Scenario { cancel: Some(Cancel::BeforeAnyClone), ..harmed(Harm::Restore) };
+    let scenario = cancelled(Cancel::AfterTheSnapshot, Harm::Restore);
     search(scenario, &[ReadsIgnorePins, PinsBeforeTheRead]);
 }
 
@@ -51,7 +55,7 @@ fn a_restore_that_passes_for_a_reboot_hides_no_left_cancel() {
 #[test]
 fn pins_see_neither_restored_memory_nor_a_cancel_that_is_left_beside_a_clone() {
     assert!(violation(harmed(Harm::RestoreWithMemory), STARTS_ONCE).is_some());
-    let scenario = Scenario { cancel: Some(Cancel::AtAnyTime), ..harmed(Harm::Clone) };
+    let scenario = Scenario { takeovers: 0, ..cancelled(Cancel::AfterTheHarm, Harm::Clone) };
     assert!(violation(scenario, OBEYS_CANCELS).is_some());
 }
 
@@ -69,9 +73,7 @@ mod large {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn a_left_cancel_outlasts_a_clone_or_a_restored_copy() {
-        for harm in [Harm::RestoreWithItsCopy, Harm::Clone] {
-            search(Scenario { cancel: Some(Cancel::BeforeAnyClone), ..harmed(harm) }, &[]);
-        }
+    fn a_left_cancel_outlasts_a_takeover_after_the_new_pin() {
+        search(Scenario { entries: 5, ..cancelled(Cancel::AfterTheSnapshot, Harm::Restore) }, &[]);
     }
 }

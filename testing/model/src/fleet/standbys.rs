@@ -48,12 +48,14 @@ pub enum Harm {
     Clone,
 }
 
-/// When a user may leave a cancel, if no copy has begun to start the job.
+/// When a user leaves a cancel, before any copy begins to start the job. It goes to the seat that is
+/// harmed and to the second, which is like the third. Any other pair keeps both of its copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cancel {
-    BeforeAnyClone,
+    /// Before the snapshot is used, which therefore lacks it.
+    AfterTheSnapshot,
     /// The user may then reach a machine while the leader reaches its clone. No rule withstands that.
-    AtAnyTime,
+    AfterTheHarm,
 }
 
 /// A simpler rule, which the model must show to be wrong.
@@ -99,8 +101,7 @@ pub enum Step {
         copy: usize,
         mirror: usize,
     },
-    /// On two mirrors, with one bit for each.
-    LeaveCancel(u8),
+    LeaveCancel,
     /// A copy fetches the cancel from a mirror, and records it.
     Read {
         copy: usize,
@@ -285,7 +286,14 @@ impl World {
                 mirror.has_cancel &= !is_answered;
                 lead.unread[seat] = mirror.has_cancel;
             }
-            Step::LeaveCancel(holders) => self.leave_cancel(holders, rules)?,
+            Step::LeaveCancel => {
+                only_if(match rules.cancel? {
+                    Cancel::AfterTheSnapshot => self.snapshot.is_some(),
+                    Cancel::AfterTheHarm => self.is_harmed,
+                })?;
+                only_if(!std::mem::replace(&mut self.is_cancel_left, true))?;
+                self.mirrors[..2].iter_mut().for_each(|it| it.has_cancel = true);
+            }
             Step::Read { copy, mirror } => {
                 only_if(self.mirrors[mirror].has_cancel)?;
                 self.copies[copy].append(rules, |it| it.is_cancelled = true)?;
@@ -293,6 +301,8 @@ impl World {
             Step::Repin(copy) => self.copies[copy].repin(rules)?,
             Step::Spend(copy) => {
                 let copy = &mut self.copies[copy];
+                only_if(self.is_cancel_left || rules.cancel.is_none())?;
+                only_if(!copy.log.last()?.is_cancelled)?;
                 copy.append(rules, |it| it.is_spent = true)?;
                 copy.lead.as_mut()?.owes = Some(copy.log.len() as u8);
             }
@@ -328,18 +338,6 @@ impl World {
                 self.is_harmed = true;
             }
         }
-        Some(())
-    }
-
-    fn leave_cancel(&mut self, holders: u8, rules: &Scenario) -> Option<()> {
-        let has_begun = self.copies.iter().any(|it| it.lead.is_some_and(|it| it.owes.is_some()));
-        only_if(!self.is_cancel_left && !has_begun && self.starts == 0)?;
-        only_if(rules.cancel? == Cancel::AtAnyTime || self.mirrors.len() == SEATS)?;
-        only_if(holders.count_ones() == 2 && holders != 1 | 1 << CLONE)?;
-        for (at, mirror) in self.mirrors.iter_mut().enumerate() {
-            mirror.has_cancel = holders & 1 << at != 0;
-        }
-        self.is_cancel_left = true;
         Some(())
     }
 
@@ -387,9 +385,8 @@ impl Model for Scenario {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         use Step::*;
         let mirrors = 0..world.mirrors.len();
-        steps.extend([Move, Tear, GiveKey, Snapshot, UseSnapshot]);
+        steps.extend([Move, Tear, GiveKey, Snapshot, UseSnapshot, LeaveCancel]);
         steps.extend(mirrors.clone().map(Reboot));
-        steps.extend((0..1 << mirrors.end).map(LeaveCancel));
         for copy in 0..COPIES {
             steps.extend([Repin(copy), Spend(copy), Grant(copy)]);
             steps.extend((0..1 << mirrors.end).map(|voters| Elect { copy, voters }));
@@ -412,6 +409,13 @@ impl Model for Scenario {
     /// The promise, and then what a search must have met for its pass to count.
     fn properties(&self) -> Vec<Property<Self>> {
         let goes_on = match self.harm {
+            _ if self.cancel.is_some() => Property::sometimes(
+                "the harmed seat is pinned again, in a log that has the cancel",
+                |_, world: &World| {
+                    let mut ends = world.copies.iter().filter_map(|it| it.log.last());
+                    ends.any(|it| it.is_cancelled && it.pins.is_some_and(|all| all[0] > Some(0)))
+                },
+            ),
             Some(Harm::RestoreWithItsCopy) => Property::sometimes(
                 "the restored copy commits a spend without one machine",
                 |rules: &Self, world: &World| {
