@@ -213,6 +213,7 @@ impl<'a> Picker<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::manifest::MAX_ENTRIES;
 
     fn result() -> Manifest {
         let entry =
@@ -251,6 +252,16 @@ mod tests {
             let expected = [&[".s"], members, &["p"]].concat().into_iter().map(String::from);
             assert_eq!(select(path).unwrap(), (expected.collect(), bytes), "{path}");
         }
+    }
+
+    #[test]
+    fn a_step_can_take_a_folder_that_fills_its_listing() {
+        let entry = |path: String, kind| Entry { path: path.into(), kind, len: 0 };
+        let files = (1..MAX_ENTRIES).map(|at| entry(format!("a/{at:07}"), Kind::File));
+        let all = Vec::from_iter([entry("a".into(), Kind::Folder)].into_iter().chain(files));
+        let (result, files) = (Manifest::new([0, 0], all).unwrap(), [("p".into(), "a".into())]);
+        let selection = Selection::new(&result, ".s", &files.into()).unwrap();
+        assert_eq!(selection.manifest.files().len(), MAX_ENTRIES + 2);
     }
 
     #[test]
