@@ -46,7 +46,7 @@ def case_an_old_home_meets_a_tree():
         rig.cli("tasks", "w", user="laptop")
         rig.cli("run", *job, "--out", "new", "--wait", "120s", user="laptop")
         with last_release():
-            for command in ("run", *job), ("fetch", "w/tree"):
+            for command in ("run", *job), ("fetch", "w/tree"), ("wait", "w/tree"), ("run", *job):
                 done = rig.cli(*command, "--out", "old", "--wait", "30s", "--json", ok=False)
                 need(done.returncode != 0, f"`{command[0]}` exits with 0: {done.stdout}")
                 need('"succeeded"' not in done.stdout, f"`{command[0]}` says {done.stdout}")
