@@ -37,6 +37,7 @@ It had passed only because none of its seeds drew that, so nothing writes over i
 | The pool story after an edit of the roster | It waits ten minutes for the workers' next read, so it misses a shorter stall in that calm. |
 | `large_inputs_have_a_stable_content_hash…` | The change is detected, but the error need not name the file. Without a listing, a tree cannot say which it is. |
 | `download` in the worker's blob tests | It passes the listing. Without one, checking a finished download now fetches the first chunk. |
+| The simulator's inputs as trees | They have no manifest, so a pool's member fails such a job before it starts. Only scripts on real processes run one there. |
 | The deleted tests of the semaphore | The semaphore is gone. Only the flood exercises its successor on real processes. |
 | The simulator's mix | Three new stories take one seed in ten from older ones. |
 
