@@ -81,11 +81,12 @@ keeper is a shim.
 | [One reader for blobs and trees](reading.md) | Whole, partial and early reads of a result. |
 | [Giving a spent key to a new job](replacements.md) | When a key may pass to a new job. |
 | [Moving a key](moving-a-key.md) | Why a worker counts each time that an unused reagent leaves it. |
-| [Removing a sweep's workspaces afterwards](spent-workspaces.md) | Why a sweep's empty workspaces are removed later. |
+| [Removing a sweep's workspaces afterwards](spent-workspaces.md) | Removing a sweep's empty workspaces later, which is not in the product. |
 | [Where a late commit waits](where-a-late-commit-waits.md) | The causes of the flood's stalls, and what replaced the semaphore. |
 | [Why threads starved beside a sweep](starved-threads.md) | How short tasks of low priority stalled journals, and the call that ends it. |
 | [Pools](pools.md) | Why a pool is a second worker. |
 | [What binds a pool](what-binds-a-pool.md) | The client's window, how much a member holds ahead, and four added round trips. |
+| [One definition for a sheet](one-definition-for-a-sheet.md) | Pins, votes and `covers`, which keep a rollout from mixing versions. |
 | [Packing needs](packing-needs.md) | How small jobs pass a large one without delaying it, when no job's length is known. |
 | [Priorities](priorities.md) | What a priority is part of, and whose jobs it passes. |
 | [Output that leaves while its task runs](outflow.md) | What leaves while a task runs. |

@@ -15,13 +15,16 @@ So that disk allows under 10,000 jobs a second before any journal is synced, and
 - Using a folder again is unsafe, since a service may still have it open.
 - One folder for `HOME` and `TMPDIR` would break a task that empties either.
 - A thread that removes them at once frees the slot, and leaves the disk as busy.
-- **Chosen:** an empty workspace is renamed to `spent/`, and removed slowly once the slot's sweep has been over for 10 s.
+- **Built, and then left out:** an empty workspace is renamed to `spent/`, and removed slowly once the slot's sweep has been over for 10 s.
 
 This moves the cost out of a burst, and does not remove it. A slot keeps at most 8,192, so a sweep that never ends gains nothing. It is done only for jobs that were
 started ahead, while the disk has 8 GiB free, and if the last removal waited for each folder. A file system on which removal is cheap is therefore spared the renaming.
 A file that a service writes there late goes to `left/`.
 
 **What it gains alone.** In one pair of runs, the p99 of `sealrun-lab bench --nodes 3 --jobs 100000` fell from 18.6 to 15.7 s.
+
+That is within what the hosts' noise does to one run, and it would have to pass every later check of a workspace's end. So the product removes a
+workspace at once. The code is `crates/runner/src/shim/spent.rs` in b4be42c8.
 
 ## Spreading the slots
 
