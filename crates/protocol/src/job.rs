@@ -69,6 +69,9 @@ pub struct Request {
     /// Its result may be a [`Tree`], which releases up to 0.5.0 cannot read. Otherwise it is one blob.
     #[n(18)]
     pub takes_trees: Option<bool>,
+    /// Names one run of a sheet, whose jobs of one task a pool runs under one definition.
+    #[n(22)]
+    pub sheet: Option<crate::RowName>,
 }
 
 /// What the client knew of a request's key. A task's `require_key` may change after it was signed.

@@ -114,6 +114,9 @@ pub struct Work {
     /// The person's new identity, if the one that signed was replaced and this has released the job.
     #[n(8)]
     pub released_by: Option<Address>,
+    /// The digest of the task. A member that has another by the child's start hands it back.
+    #[n(3)]
+    pub definition: Hash,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

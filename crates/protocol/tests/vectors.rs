@@ -90,6 +90,7 @@ fn make() -> Value {
         plain_inputs: None,
         key_status: None,
         takes_trees: None,
+        sheet: None,
         row: None,
         priority: None,
         replaces: None,

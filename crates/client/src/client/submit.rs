@@ -71,6 +71,8 @@ pub struct Spec {
     pub intent: Option<[u8; 32]>,
     /// What the worker is to remember it by, if it has an intent and the worker knows rows.
     pub row: Option<Row>,
+    /// A pool runs the jobs of one task that have the same name here under one definition.
+    pub sheet: Option<sealrun_protocol::RowName>,
     /// The input files for which that was chosen, as [`Client::identify`] found them. Any others are
     /// then an error, and not another job.
     pub contents: Option<Hash>,
@@ -408,6 +410,7 @@ impl Client {
             wants_files: out.is_some(),
             spread: spec.spread,
             row: spec.row,
+            sheet: spec.sheet,
             ..Draft::new(worker, Action::Run(task))
         };
         Ok(Outline { draft, files, urls, out })

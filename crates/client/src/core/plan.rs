@@ -41,6 +41,8 @@ pub struct Draft {
     pub intent: Option<Hash>,
     /// It is left out of the request unless the worker knows rows.
     pub row: Option<Row>,
+    /// See [`Request::sheet`]. It is left out likewise.
+    pub sheet: Option<sealrun_protocol::RowName>,
     /// Of the set that it belongs to, which is by default all that is planned with it.
     pub spread: Option<Spread>,
 }
@@ -193,6 +195,7 @@ impl Draft {
             wants_files: false,
             spread: None,
             row: None,
+            sheet: None,
             priority: Default::default(),
             intent,
         }
@@ -567,6 +570,7 @@ impl Core {
             key_status: None,
             takes_trees: None,
             row: draft.row.filter(|_| self.book.knows_rows(worker)).map(Box::new),
+            sheet: draft.sheet.filter(|_| self.book.knows_rows(worker)),
         })
     }
 

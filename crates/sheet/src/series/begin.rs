@@ -2,17 +2,21 @@
 
 use anyhow::Result;
 use sealrun_client::{Client, Spec};
-use sealrun_protocol::{Now, Rng};
+use sealrun_protocol::{Hash, Now, Rng, RowName, codec};
 use sealrun_storage::folder::{Folder, RealFolder};
 
 use super::{Attempt, Series};
+use crate::Job;
 
 impl Series {
     /// Chooses each row's job and records the run. It sends no request.
     pub async fn begin(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
         let home = &*RealFolder::at(client.home().dir());
         Self::gather(client, home, &mut attempt).await?;
-        Self::join(home, &attempt, &mut Rng::system())
+        let mut rng = Rng::system();
+        let series = Self::join(home, &attempt, &mut rng)?;
+        let name = Some(name_of_run(attempt.jobs, &series.intents));
+        Ok(Self { name, name_of_replacements: Some(RowName(rng.bytes())), ..series })
     }
 
     /// See [`Series::find`].
@@ -42,6 +46,14 @@ impl Series {
 
     /// Makes a spec that of the row with this index.
     pub fn mark(&self, index: usize, spec: Spec) -> Spec {
-        Spec { intent: self.intents[index].map(|it| it.0), row: self.rows[index], ..spec }
+        let sheet = if spec.replace.is_some() { self.name_of_replacements } else { self.name };
+        Spec { intent: self.intents[index].map(|it| it.0), row: self.rows[index], sheet, ..spec }
     }
+}
+
+/// It is the same when the sheet is resumed, and new after `--again`, which makes new intents.
+fn name_of_run(jobs: &[Job], intents: &[Option<Hash>]) -> RowName {
+    let mut rows = Vec::from_iter(intents.iter().zip(jobs).map(|(intent, job)| (intent, &job.key)));
+    rows.sort();
+    Hash::labelled("sealrun/1/sheet-run", &[&codec::encode(&rows)]).into()
 }

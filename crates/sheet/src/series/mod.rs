@@ -66,6 +66,9 @@ pub struct Series {
     pub rows: Vec<Option<Row>>,
     /// How many of those rows have been run before.
     pub kept: usize,
+    /// For [`sealrun_client::Spec::sheet`]. Replacements are often meant for a mended task.
+    name: Option<RowName>,
+    name_of_replacements: Option<RowName>,
     /// The runs by `--again` whose end will be this one's.
     open: Option<(Runs, Vec<File>)>,
 }
@@ -227,7 +230,7 @@ impl Series {
         }
         let has_run = |&row: &usize| kept[row].is_some() || !is_again && standings.has_run(row);
         let kept = (0..kept.len()).filter(has_run).count();
-        Ok(Self { intents, rows: told, kept, open: Some((store, open)) })
+        Ok(Self { intents, rows: told, kept, open: Some((store, open)), ..Self::default() })
     }
 
     /// The jobs that a resume would keep. It records no run, so a row that has had none has no intent.
@@ -252,7 +255,7 @@ impl Series {
         };
         let intents = Vec::from_iter(kept.into_iter().map(|ran| Some(ran?.intent)));
         let (kept, rows) = (intents.iter().flatten().count(), vec![None; intents.len()]);
-        Ok(Self { kept, intents, rows, open: None })
+        Ok(Self { kept, intents, rows, ..Self::default() })
     }
 
     /// Lets `--again` begin another.

@@ -19,7 +19,7 @@ use crate::state::{
     record::{Accepted, Claim, Grant, Head, Record, SpentKey, Stored},
 };
 use sealrun_journal::Attachments;
-use sealrun_protocol::{GrantId, JobId, job::KeyScope, limits::MAX_LIFETIME_MS};
+use sealrun_protocol::{GrantId, JobId, RowName, job::KeyScope, limits::MAX_LIFETIME_MS};
 use sealrun_storage::Disk;
 use std::{collections::HashSet, mem, time::Duration};
 
@@ -69,6 +69,7 @@ struct Run {
     has_met_jobs: bool,
     /// No job begins to name a grant that has ended, so one look is enough.
     grants_in_use: Option<HashSet<GrantId>>,
+    open_sheets: Option<HashSet<RowName>>,
 }
 
 /// It falls within an entry, since one may have accepted hundreds of jobs.
@@ -284,9 +285,19 @@ impl<D: Disk> Worker<D> {
                 self.state.homes.remove(&subject);
                 Ok(())
             }
+            Some(Record::Pin(sheet, _)) if !self.has_open_rows(sheet, run) => {
+                self.state.pools.pins.remove(&sheet);
+                self.state.homes.remove(&subject);
+                Ok(())
+            }
             Some(Record::Dropped(job, deadline_ms)) => self.cover(job, deadline_ms, run),
             current => current.map_or(Ok(()), |record| self.record(record)),
         }
+    }
+
+    fn has_open_rows(&self, sheet: RowName, run: &mut Run) -> bool {
+        let all = || self.scheduler.jobs().filter_map(|(_, it)| it.sheet).collect();
+        run.open_sheets.get_or_insert_with(all).contains(&sheet)
     }
 
     /// A request that names a forgotten grant is never accepted. A name keeps its first grant and

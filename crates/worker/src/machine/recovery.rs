@@ -207,6 +207,7 @@ impl<D: Disk> Worker<D> {
         self.scheduler.job_mut(job).sources.clone_from(&sources);
         if let Some(child) = child {
             self.effects.extend(keep_inputs);
+            self.scheduler.job_mut(job).start_under(definition);
             self.resume_child(*child);
             return Ok(None);
         }

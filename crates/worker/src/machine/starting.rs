@@ -101,9 +101,11 @@ impl<D: Disk> Worker<D> {
                     continue;
                 }
             };
+            self.pin_sheet(job)?;
             let needs = host.and_then(|_| self.gate().needs(job));
             if let Some(pool) = &mut self.pool {
-                let job_to_place = super::pool::to_place(job, &self.scheduler[&job]);
+                let job_to_place =
+                    super::pool::to_place(job, &self.scheduler[&job], &self.state.pools);
                 pool.dispatcher.place(job_to_place, host, self.journal.epoch(), self.now.tick);
                 needs.inspect(|&it| {
                     self.scheduler.note_holding(job, it, pool.dispatcher.resources())
@@ -187,9 +189,13 @@ impl<D: Disk> Worker<D> {
         if let Some(why) = self.key_clash(job)?.or(self.veto(job)?).or_else(|| self.child_veto(job))
         {
             return self.end(job, unstarted(State::Failed, &why));
+        } else if self.is_outdated_child(job) {
+            return self.end(job, unstarted(State::Cancelled, super::children::HANDED_BACK));
         }
+        let pinned = self.pinned_task(job);
+        let tasks = pinned.as_ref().unwrap_or(&self.config.tasks);
         let (active, ahead) = (&self.scheduler[&job], self.scheduler.is_ahead(&job));
-        let (mut launch, definition) = match active.launch_under(&self.config.tasks, job) {
+        let (mut launch, definition) = match active.launch_under(tasks, job) {
             Ok(approved) => approved,
             Err(why) => return self.end(job, unstarted(State::Failed, &why)),
         };

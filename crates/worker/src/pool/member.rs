@@ -60,6 +60,7 @@ pub struct Held {
     pub user: String,
     pub task: String,
     pub has_key: bool,
+    pub pin: Option<Hash>,
     pub stage: Stage,
     pub recall: Option<Recall>,
     chosen_at: Duration,
@@ -178,14 +179,14 @@ impl Member {
     }
 
     pub fn hold(&mut self, child: Child, job: Job, tick: Duration) -> JobId {
-        let Job { user, task, has_key, .. } = job;
+        let Job { user, task, has_key, pin, .. } = job;
         let (id, stage, user, task) = (child.id(), Stage::Unsent, user.into(), task.to_owned());
         *self.held_by_task.entry(task.clone()).or_default() += 1;
         self.needs.get(&task).into_iter().for_each(|&size| self.ledger.add(size));
         let (chosen_at, sent_at) = (tick, tick);
         self.held.insert(
             id,
-            Held { child, user, task, has_key, stage, recall: None, chosen_at, sent_at },
+            Held { child, user, task, has_key, pin, stage, recall: None, chosen_at, sent_at },
         );
         id
     }

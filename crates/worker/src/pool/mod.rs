@@ -76,7 +76,7 @@ pub struct MemberStatus {
     answers: bool,
     slots: usize,
     jobs: usize,
-    /// It gets no jobs of these, since most members define them in another way.
+    /// It gets no new sheets of these, since most members define them in another way.
     differing_tasks: Vec<String>,
 }
 
@@ -115,6 +115,11 @@ impl Dispatcher {
         self.leanings.values_mut().for_each(|it| it.refusers.clear());
         let listed = self.members.iter().filter(|(_, it)| it.is_listed);
         self.catalogue = Catalogue::new(listed.filter_map(|(at, _)| Some((*at, tasks.get(at)?))));
+    }
+
+    /// See [`Catalogue::count_votes`].
+    pub fn count_votes(&mut self, tick: Duration) -> bool {
+        self.catalogue.count_votes(|it| !self.members[it].is_silent(tick))
     }
 
     pub fn catalogue(&self) -> &Catalogue {
@@ -273,15 +278,12 @@ impl Dispatcher {
 
     pub fn status(&self, tick: Duration) -> Vec<MemberStatus> {
         let shown = self.members.iter().filter(|(_, it)| it.is_listed || it.held().len() > 0);
-        let mut all = Vec::from_iter(shown.map(|(address, it)| {
-            let odd = self.catalogue.odd.iter().filter(|(_, member)| member == address);
-            MemberStatus {
-                name: it.name.clone(),
-                answers: it.is_awake(tick),
-                slots: it.slots(tick),
-                jobs: it.held().len(),
-                differing_tasks: odd.map(|(task, _)| task.clone()).collect(),
-            }
+        let mut all = Vec::from_iter(shown.map(|(address, it)| MemberStatus {
+            name: it.name.clone(),
+            answers: it.is_awake(tick),
+            slots: it.slots(tick),
+            jobs: it.held().len(),
+            differing_tasks: self.catalogue.odd_on(*address).cloned().collect(),
         }));
         all.sort_by(|a, b| a.name.cmp(&b.name));
         all

@@ -2,10 +2,11 @@
 
 use super::{
     Dispatcher,
+    catalogue::Version,
     member::{Member, Recall},
 };
 use crate::resources::Host;
-use sealrun_protocol::{Address, Amount, Epoch, JobId, backoff, fleet::Grant};
+use sealrun_protocol::{Address, Amount, Epoch, Hash, JobId, backoff, fleet::Grant};
 use std::{collections::BTreeMap, time::Duration};
 
 const MEMBERS_NAMED: usize = 4;
@@ -19,6 +20,8 @@ pub struct Job<'a> {
     pub user: &'a str,
     pub task: &'a str,
     pub has_key: bool,
+    /// The definition under which its sheet began.
+    pub pin: Option<Hash>,
 }
 
 /// Why a job stays in the pool's queue. Its text completes "waiting for …".
@@ -28,6 +31,16 @@ pub enum Unplaced {
     NoMember,
     #[error("a member of the pool that can run it: all are off, paused or short of room")]
     AllAway,
+    #[error(
+        "a member that can run it and has the definition of the task under which its sheet began; \
+         to use another, cancel the rest of the sheet, and run that with --replace or --again"
+    )]
+    Pinned,
+    #[error(
+        "a member that can run it and has the task's most common definition; `fleet status` names \
+         those that have another"
+    )]
+    Outvoted,
     #[error("a free slot on a member of the pool")]
     AllBusy,
 }
@@ -87,6 +100,11 @@ impl Dispatcher {
                 best = Some((load, address));
             }
         }
+        let (versions, own) =
+            (self.catalogue.versions(job.task), self.catalogue.version(job.task, job.pin));
+        if why != Unplaced::AllBusy && versions.len() > usize::from(own.is_some()) {
+            why = if job.pin.is_some() { Unplaced::Pinned } else { Unplaced::Outvoted };
+        }
         best.map(|it| it.1).ok_or(why)
     }
 
@@ -109,8 +127,8 @@ impl Dispatcher {
 
     /// Completes "it needs …", if every member that has the task is too small for it.
     pub fn excess_of(&self, task: &str) -> Option<String> {
-        let too_small = self.catalogue.too_small.get(task)?;
-        self.catalogue.members_with(task).next().is_none().then(|| {
+        let Version { members, too_small, .. } = self.catalogue.version(task, None)?;
+        members.is_empty().then(|| {
             let named = too_small.iter().take(MEMBERS_NAMED);
             let each =
                 named.flat_map(|(at, needs, all)| needs.excess(&self.members[at].name, *all));
@@ -124,7 +142,8 @@ impl Dispatcher {
 
     /// Asked once for all the jobs of a task.
     pub fn has_room_for(&self, task: &str, tick: Duration) -> bool {
-        self.catalogue.members_with(task).any(|it| self.members[it].has_room(task, tick))
+        let mut members = self.catalogue.versions(task).iter().flat_map(|it| &it.members);
+        members.any(|it| self.members[it].has_room(task, tick))
     }
 
     /// The job's member will never run it. Returns whether another may.
@@ -149,6 +168,7 @@ impl Dispatcher {
                 user: &held.user,
                 task: &held.task,
                 has_key: held.has_key,
+                pin: held.pin,
             };
             let is_closed = member.slots_for(job.task, tick) == 0;
             let slots = if is_closed { Member::slots_for } else { Member::free_slots };
@@ -167,7 +187,8 @@ impl Dispatcher {
     fn candidates(&self, job: Job) -> impl Iterator<Item = (Address, &Member)> {
         let refusers = self.leanings.get(&job.id).map_or(&[][..], |it| &it.refusers);
         let grants = self.grants.get(job.user);
-        let all = self.catalogue.members_with(job.task).filter(|it| !refusers.contains(it));
+        let all = self.catalogue.version(job.task, job.pin).into_iter().flat_map(|it| &it.members);
+        let all = all.filter(|it| !refusers.contains(it));
         all.map(|address| (*address, &self.members[address])).filter(move |(_, member)| {
             let allows = |grant: &Grant| {
                 grant.worker.as_ref().is_none_or(|it| *it == member.name)

@@ -8,7 +8,7 @@ pub mod clock;
 pub mod filings;
 pub mod ledger;
 pub mod pauses;
-mod pools;
+pub mod pools;
 pub mod record;
 pub mod rows;
 mod sharing;
@@ -158,6 +158,7 @@ pub enum Subject {
     FarCancels(Hash),
     Forgot,
     MemberTasks(Address),
+    Pin(sealrun_protocol::RowName),
 }
 
 impl State {
@@ -173,7 +174,7 @@ impl State {
         self.cancel_sets.apply(record, seq);
         self.pools.apply(record);
         match record {
-            Record::CancelSet(_) | Record::MemberTasks(..) => {}
+            Record::CancelSet(_) | Record::MemberTasks(..) | Record::Pin(..) => {}
             Record::Attached { .. } => unreachable!("reading an entry replaces it"),
             Record::Clock(reading) => self.clock.apply(*reading),
             Record::Settings(record::Settings { text, revision }) => {
@@ -348,6 +349,7 @@ impl State {
             Subject::MemberTasks(member) => {
                 Some(Record::MemberTasks(member, self.pools.tasks.get(&member)?.clone()))
             }
+            Subject::Pin(sheet) => Some(Record::Pin(sheet, *self.pools.pins.get(&sheet)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
@@ -584,6 +586,7 @@ impl Subject {
             Record::Extends(job, first, _) => Some(Self::Extension(*job, *first)),
             Record::Cancelled(job, _) => Some(Self::Cancel(*job)),
             Record::MemberTasks(member, _) => Some(Self::MemberTasks(*member)),
+            Record::Pin(sheet, _) => Some(Self::Pin(*sheet)),
             Record::Leads(_) => Some(Self::Leads),
             Record::Skip(skip) => Some(Self::Skip(skip.to_ms)),
             Record::OnceKeyed(..) => Some(Self::OnceKeyed),

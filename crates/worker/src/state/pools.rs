@@ -2,7 +2,7 @@
 
 use super::record::{Accepted, Record};
 use sealrun_protocol::{
-    Address, JobId,
+    Address, Hash, JobId, RowName,
     pool::{Definition, Parent},
 };
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ pub struct Saved {
     pub children: BTreeMap<JobId, Parent>,
     /// Each member's tasks, so that a pool accepts jobs while its members are off.
     pub tasks: BTreeMap<Address, Vec<Definition>>,
+    /// See [`Record::Pin`].
+    pub pins: BTreeMap<RowName, Hash>,
 }
 
 impl Saved {
@@ -22,6 +24,7 @@ impl Saved {
                 self.children.insert(head.job, child.parent);
             }
             Record::MemberTasks(member, tasks) => _ = self.tasks.insert(*member, tasks.clone()),
+            Record::Pin(sheet, definition) => _ = self.pins.insert(*sheet, *definition),
             _ => {}
         }
     }

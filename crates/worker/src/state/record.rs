@@ -151,6 +151,9 @@ pub enum Record {
     /// In a pool: the tasks that a member last offered.
     #[n(47)]
     MemberTasks(#[n(0)] Address, #[n(1)] Vec<Definition>),
+    /// In a pool: the definition under which a sheet's jobs of one task run.
+    #[n(130)]
+    Pin(#[n(0)] sealrun_protocol::RowName, #[n(1)] Hash),
     #[n(19)]
     Stored(#[n(0)] Stored),
     #[n(20)]

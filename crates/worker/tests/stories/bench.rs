@@ -192,6 +192,7 @@ impl Bench {
             plain_inputs: None,
             key_status: None,
             takes_trees: None,
+            sheet: None,
             row: None,
             priority: None,
             replaces: None,

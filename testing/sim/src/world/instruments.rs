@@ -254,6 +254,7 @@ pub fn keyed_request(
         plain_inputs: None,
         key_status: None,
         takes_trees: card.knows_trees,
+        sheet: None,
         priority: None,
         replaces: None,
         row: None,

@@ -31,7 +31,7 @@ pub struct Site {
     pub has_keys: bool,
     /// Whose it is, if it is not the one worker's.
     pub member: Option<Arc<Identity>>,
-    pub(super) settings: String,
+    pub settings: String,
     applied: Option<Applied>,
 }
 
@@ -186,7 +186,10 @@ impl World {
 
     /// Makes `worker.toml` the usual settings and this line, and reloads it if that is a change.
     pub fn add_setting(&mut self, copy: usize, line: &str) {
-        let text = format!("{line}\n{}", self.settings);
+        self.reload(copy, format!("{line}\n{}", self.settings));
+    }
+
+    pub fn reload(&mut self, copy: usize, text: String) {
         let site = &mut self.copy(copy).site;
         if !site.settings.is_empty() && site.settings != text {
             let applied = site.applied.clone();

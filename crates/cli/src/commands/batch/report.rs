@@ -11,8 +11,7 @@ use futures_util::stream::{self, FuturesUnordered, LocalBoxStream, SelectAll};
 use futures_util::{Stream, StreamExt};
 use sealrun_archive::{THIS_SYSTEM, folded_name};
 use sealrun_client::{Client, Error, Job, JobState};
-use sealrun_protocol::JobId;
-use sealrun_protocol::job::Reason;
+use sealrun_protocol::{Address, Hash, JobId, job::Reason};
 use sealrun_sheet as sheet;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -44,6 +43,8 @@ pub struct Report<'a> {
     /// Each job counts once, however many rows it has.
     states: BTreeMap<String, usize>,
     counted: HashSet<JobId>,
+    /// Those under which jobs have run, by worker and task.
+    definitions: BTreeMap<(Address, &'a str), HashSet<Hash>>,
     repeats: usize,
     worst: u8,
     open: bool,
@@ -75,6 +76,7 @@ impl<'a> Report<'a> {
             shared_names: names.filter(|name| !seen.insert(name.clone())).collect(),
             states: BTreeMap::new(),
             counted: HashSet::new(),
+            definitions: BTreeMap::new(),
             repeats: 0,
             worst: 0,
             open: false,
@@ -158,6 +160,13 @@ impl<'a> Report<'a> {
         let counts: Vec<_> = self.states.iter().map(|(state, n)| format!("{n} {state}")).collect();
         let mut lines = vec![counts.join(", ")];
         lines.extend(sharing(self.repeats));
+        for ((_, task), all) in self.definitions.iter().filter(|(_, all)| all.len() > 1) {
+            lines.push(format!(
+                "the task {task:?} was changed between rows, which ran {} versions of it; each \
+                 row's `definition` says which",
+                all.len()
+            ));
+        }
         if self.expired {
             lines.push(format!(
                 "rows that expired never started; {resume} sends them again, and goes on from what \
@@ -228,6 +237,8 @@ impl<'a> Report<'a> {
     fn print(&mut self, client: &Client, (job, saved): Collected) -> Result<()> {
         let (mut line, rows) = (serde_json::to_value(&job)?, self.followed.remove(&job.request));
         let rows = rows.expect("each followed job is collected once");
+        let sheet::Job { address, task, .. } = &self.rows[rows[0]];
+        self.definitions.entry((*address, task)).or_default().extend(job.definition);
         if job.note.is_some() {
             output::note(format_args!(
                 "row {}: {}",

@@ -120,7 +120,7 @@ impl<D: Disk> Worker<D> {
         own.spell_out();
         let inputs = own.inputs.take_if(|it| it.is_inline());
         match self.judge(&Request { key: None, inputs, sources: None, ..own }, grant, false) {
-            Decision::Accept { task } => Ok((signed, request, task)),
+            Decision::Accept { task } if task == work.definition => Ok((signed, request, task)),
             Decision::Settle(Verdict::Refused(reason, why)) => Err((reason, why)),
             // Where a user would wait, the pool tries another member.
             _ => Err(later()),

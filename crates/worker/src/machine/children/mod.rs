@@ -23,7 +23,7 @@ const POOL_SILENCE: Duration = Duration::from_secs(6);
 const CHILDREN_PER_REVIEW: usize = 512;
 /// The pool puts its own reason in place of this.
 pub const CANCELLED: &str = "cancelled in its pool";
-const HANDED_BACK: &str = "handed back to its pool";
+pub const HANDED_BACK: &str = "handed back to its pool";
 
 /// The fleet's pools, by their addresses.
 #[derive(Default)]

@@ -1,7 +1,10 @@
 //! A pool is a worker whose [`Dispatcher`] stands in for the runner. This joins the two.
 
 mod passes;
+mod pins;
 mod results;
+
+pub use pins::to_place;
 
 use super::{
     Error, Result, StartPermit, Unspent, Worker,
@@ -14,7 +17,7 @@ use super::{
     sources::BLAMES_A_SOURCE,
 };
 use crate::{
-    pool::{Dispatcher, Event, Job},
+    pool::{Dispatcher, Event},
     state::record::Record,
 };
 use lru::LruCache;
@@ -67,10 +70,6 @@ impl Pool {
         }
         self.dispatcher.read_log(at);
     }
-}
-
-pub fn to_place(id: JobId, active: &Active) -> Job<'_> {
-    Job { id, user: active.user(), task: active.task(), has_key: active.has_key() }
 }
 
 fn may_have_run(note: &str) -> Outcome {
@@ -127,6 +126,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn use_members_tasks(&mut self) {
         if let Some(Pool { dispatcher, .. }) = self.pool.as_deref_mut() {
             dispatcher.set_tasks(&self.state.pools.tasks);
+            dispatcher.count_votes(self.now.tick);
             self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
             // The keys that such a task has run are in this ledger alone, and now count for the fleet.
             let reagents = dispatcher.catalogue().reagents();
@@ -145,6 +145,9 @@ impl<D: Disk> Worker<D> {
         let (epoch, tick) = (self.journal.epoch(), self.now.tick);
         let Some(dispatcher) = self.dispatcher_mut() else { return Ok(()) };
         let lookups = dispatcher.handle_timeout(epoch, tick);
+        if dispatcher.count_votes(tick) {
+            self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
+        }
         self.commands.extend(lookups);
         self.give_up_on_revoked_members()?;
         while let Some(event) = self.dispatcher_mut().and_then(Dispatcher::poll_event) {
@@ -161,7 +164,7 @@ impl<D: Disk> Worker<D> {
 
     /// An earlier process has committed this child, and may have sent it.
     pub(super) fn resume_child(&mut self, child: Child) {
-        let job = to_place(child.job, &self.scheduler[&child.job]);
+        let job = to_place(child.job, &self.scheduler[&child.job], &self.state.pools);
         self.pool.iter_mut().for_each(|it| it.dispatcher.resume(job, child, self.now.tick));
         self.set_stage(child.job, Stage::Launched);
     }
@@ -308,7 +311,7 @@ impl<D: Disk> Worker<D> {
         let active = self.scheduler.job_mut(job);
         (active.waiting, active.has_begun) = (None, false);
         match refusal {
-            Some(why) if !dispatcher.note_refusal(to_place(job, active)) => {
+            Some(why) if !dispatcher.note_refusal(to_place(job, active, &self.state.pools)) => {
                 return self.end(job, unstarted(State::Failed, &format!("{member}: {why}")));
             }
             Some(_) => {}
@@ -325,6 +328,7 @@ impl<D: Disk> Worker<D> {
         let user = *accepted.signer.ok_or(Error::MissingRecord(known.first_seq))?;
         Ok(Work {
             request: accepted.request,
+            definition: self.definition_for_member(job),
             user,
             roster: self.roster().map_or(0, Roster::version),
             released_by: self

@@ -83,6 +83,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::Cancelled(..)
         | Record::Leads(_)
         | Record::MemberTasks(..)
+        | Record::Pin(..)
         | Record::Skip(_)
         | Record::OnceKeyed(..)
         | Record::AsFiles(_)

@@ -5,6 +5,7 @@ mod moves;
 mod orders;
 mod results;
 mod turns;
+mod versions;
 
 use super::{HOST, PoolStory, Told};
 use crate::{

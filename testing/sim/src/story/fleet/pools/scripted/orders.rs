@@ -106,7 +106,10 @@ impl PoolStory {
             deadline_ms: world.clock(Who::Copy(FIRST)).wall_ms + 3_600_000,
             nonce: 0,
         };
-        Ok((child, Work { request, user: user.proof(), roster: 0, released_by: None }))
+        let tasks =
+            sealrun_worker::Config::parse(&world.site(FIRST).settings).expect("valid").tasks;
+        let definition = tasks.get(task).expect("it has the task").digest();
+        Ok((child, Work { request, user: user.proof(), roster: 0, released_by: None, definition }))
     }
 
     fn runs(&mut self, child: Child, work: &Work) -> Told<bool> {

@@ -1,0 +1,63 @@
+//! A sheet's jobs run one definition of their task, although the members may be updated meanwhile.
+
+use crate::{
+    machine::{Result, Worker, scheduler::Active},
+    pool::Job,
+    state::{pools::Saved, record::Record},
+};
+use sealrun_protocol::{Hash, JobId};
+use sealrun_runner::Tasks;
+use sealrun_storage::Disk;
+
+pub fn to_place<'a>(id: JobId, active: &'a Active, saved: &Saved) -> Job<'a> {
+    Job {
+        id,
+        user: active.user(),
+        task: active.task(),
+        has_key: active.has_key(),
+        pin: pin_of(active, saved),
+    }
+}
+
+fn pin_of(active: &Active, saved: &Saved) -> Option<Hash> {
+    saved.pins.get(&active.sheet?).copied()
+}
+
+impl<D: Disk> Worker<D> {
+    /// The first of a sheet's jobs that is placed decides.
+    pub(in crate::machine) fn pin_sheet(&mut self, job: JobId) -> Result {
+        let active = &self.scheduler[&job];
+        let sheet = active.sheet.filter(|it| !self.state.pools.pins.contains_key(it));
+        let usual = || self.dispatcher()?.catalogue().version(active.task(), None);
+        match sheet.and_then(|sheet| Some(Record::Pin(sheet, usual()?.definition.digest))) {
+            Some(pin) => self.record(pin),
+            None => Ok(()),
+        }
+    }
+
+    /// The job's task as its sheet has pinned it, where that is not the usual one.
+    pub(in crate::machine) fn pinned_task(&self, job: JobId) -> Option<Tasks> {
+        let (active, catalogue) = (&self.scheduler[&job], self.dispatcher()?.catalogue());
+        let pin = pin_of(active, &self.state.pools)?;
+        let own = &catalogue.version(active.task(), Some(pin))?.definition;
+        (self.config.tasks.get(active.task())?.digest() != pin)
+            .then(|| Tasks::elsewhere([own].into_iter()))
+    }
+
+    /// What its member must have. Without a pin, that was the usual one at its start.
+    pub(super) fn definition_for_member(&self, job: JobId) -> Hash {
+        let active = &self.scheduler[&job];
+        pin_of(active, &self.state.pools).unwrap_or(active.definition())
+    }
+
+    /// A member's side: whether it has changed the task since it took this child.
+    pub(in crate::machine) fn is_outdated_child(&self, job: JobId) -> bool {
+        let active = &self.scheduler[&job];
+        self.state.pools.is_child(&job)
+            && self
+                .config
+                .tasks
+                .get(active.task())
+                .is_some_and(|it| it.digest() != active.definition())
+    }
+}
