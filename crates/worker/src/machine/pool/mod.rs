@@ -13,7 +13,7 @@ use super::{
     commits::Step,
     ending::unstarted,
     gate::Obstacle,
-    scheduler::{Active, Stage},
+    scheduler::Stage,
     sources::BLAMES_A_SOURCE,
 };
 use crate::{
