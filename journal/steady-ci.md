@@ -70,7 +70,22 @@ last. A failure prints the ends of its logs and keeps them whole. In one run at 
 | Some 20 scripts timed out waiting for a reagent, with 128 at a time beside builds, tests and a host that took up to 45% of the cores. | By the workers' logs, trivial jobs with files took 3 to 30 s. A reagent's end syncs its whole file system, and so waits for every neighbour's data. The disk was saturated. | 49 at a time, and no builds beside them. The review's guess that 64 or more can sleep at once left out the disk. |
 | Scripts ran a keyless job just after most mirrors were lost, and it was held. | A request that is signed before the worker has committed the gap is rightly held. | They wait for that commit, in `wait_for_a_gap` and `run_new_work`. |
 | The outside load had 15 stalls of 9 to 13 s, and `sheet-of-reagents-stalls-a-fleets-worker-for-others` waited 6 s against a limit of 5. | The host took 45% of the cores, and the load had only 8 of its own, beside five other stages. That script's worker has also become slower: in turn with 0.5.0 it took 3.0, 2.8 and 2.2 s, against 2.1, 2.0 and 1.8. By `perf`, the coordinator's rulings on lookalikes went from 8 to 18% of its time, probably since a key's bare form is now claimed too. | The last phase has only those two stages, and the load has 18 cores. **The slower worker is not mended,** so that script has less margin than it had. |
-| `a-drain-succeeds-before-small-results-have-moved` timed out in its set-up, with 49 at a time. | Each of its 60 reagents took 0.2 to 3 s, which fits a wait for the sync of a shared disk. | Its worker has a file system of its own. Other scripts can still meet this. |
+| `a-drain-succeeds-before-small-results-have-moved` timed out in its set-up, with 49 at a time. | Each of its 60 reagents took 0.2 to 3 s, which fits a wait for the sync of a shared disk. | Its worker got a file system of its own, as every script now has. |
 | The slow tests began by building the workspace again, beside the timed tests. | `--exclude` changed the features of shared dependencies. | The stage names its tests. |
 
-**Not tried.** A file system for each script would keep their syncs apart, and allow more at once.
+## A file system for each test
+
+**Problem.** A run of CI on 3359566a failed in three stages. Only the last 15 KB of its output were kept, and they showed none of the causes.
+
+**Design.** `testing/own-disk` mounts an ext4 over a sparse file in a tmpfs, for each script and each stage that runs in namespaces. That takes about 0.1 s,
+and the end of the mount namespace frees the loop device and the memory. With `discard`, a deleted file gives its memory back at once.
+We chose it over a plain tmpfs because the product treats that differently, and over an image on the real disk because that would keep the shared queue.
+Neither was tried. The cost is that these tests no longer meet a slow sync unless they make one. The lab's tests in `cargo test` still use the real disk.
+
+CI now ends with the last lines of each failed stage, and says what share of the cores the host took during each.
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| `upload-starts-again-when-a-holder-dies` | The shared disk, as far as we could reproduce it. Eight copies ran on it beside the other scripts, and each had one upload of 19 to 21 s, at the same moment, against a limit of 18. Eight more ran at that time on the same cores with their own file systems, and their 24 uploads took 14.0 to 14.8 s. | Its own file system. |
+| The scene `full_mirrors` | It ran `worker resume` while the mirrors' disk had no free byte. A mirror takes entries until it next measures its disk, so the command was usually confirmed. When a measurement came first, it rightly was not. A sleep of 12 s before the command forces that. | The scene accepts only a confirmation, or an error that names the lack of room. After that error it repeats the command once there is room. |
+| `a-restore-during-a-pass-over-a-polled-folder-is-never-seen` timed out waiting for a shim to stop. | A worker wakes its shims at intervals, which can undo the script's signal. We read that from the code, and did not force it. | The worker is paused too. So it is in `a-restore-among-lost-events-goes-unseen`, which could miss its trigger. |
