@@ -45,6 +45,17 @@ def as_a_set(args):
     return (*args, "--queued") if way == "queued" else (*args[:2], *args[1:])
 
 
+def list_unless_gone(folder):
+    try:
+        return os.scandir(folder)
+    except FileNotFoundError:
+        return contextlib.nullcontext([])
+
+
+# Before Python 3.12, `glob` fails if a folder vanishes under it, as those of a running worker do.
+Path._scandir = list_unless_gone
+
+
 def need(holds, what):
     if not holds:
         sys.exit(what)

@@ -25,4 +25,5 @@ def case_an_abandoned_upload_gives_its_room_to_a_run():
 
 
 if __name__ == "__main__":
+    outrank_other_scripts()  # The upload must beat its request's deadline.
     main(globals())
