@@ -24,6 +24,7 @@ fn a_new_machine_lists_its_users_jobs() {
     lab.run_as("bob", "run lab use name=b").exits(0);
     lab.run("run lab use name=c code=3").exits(10);
     let held = lab.hold("d");
+    lab.comes_to_run(&held);
     lab.laptop("laptop");
     let list = |more: &str| lab.run_as("laptop", &format!("jobs --worker lab {more}")).exits(0);
     let jobs = list("--json").json();
@@ -63,6 +64,7 @@ fn a_reader_follows_a_job_and_cannot_change_it() {
     let job = lab.run("submit lab hold name=b --reader bob").line();
     let bob = |command: &str| lab.run_as("bob", &format!("{command} {job}"));
     eventually("its log shows", || bob("logs").stdout.contains("begun"));
+    lab.comes_to_run(&job);
     bob("status").prints("running");
     bob("cancel").exits(1).says("only owner");
     lab.run_as("bob", "jobs --worker lab --shared").prints(&job);

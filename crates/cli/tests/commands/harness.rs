@@ -185,6 +185,13 @@ impl Lab {
         id
     }
 
+    /// A job counts as accepted until the worker hears from its shim, a little after its start.
+    pub fn comes_to_run(&self, job: &str) {
+        let state = || self.run(&format!("status {job} --json")).json()["state"].clone();
+        eventually("the worker hears of the start", || state() != "accepted");
+        assert_eq!(state(), "running");
+    }
+
     pub fn release(&self, name: &str) {
         self.write(&format!("{name}.go"), "");
     }

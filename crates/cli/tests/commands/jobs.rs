@@ -96,6 +96,7 @@ fn detaching_leaves_the_job_alone() {
     run.signal(Signal::INT);
     run.finish().exits(14).says("sealrun wait");
     lab.run("wait lab/a --wait 200ms").exits(14);
+    lab.comes_to_run("lab/a");
     lab.run("status lab/a").exits(0).prints("running");
     lab.release("a");
     assert_eq!(lab.run("wait lab/a").exits(0).stdout, "begun\nended\n");

@@ -43,7 +43,8 @@ def sandbox(rig: Rig) -> None:
     owner, user, gate = rig.person(OWNER), rig.person(), rig.gate()
     user.submit("neighbour", f"gate={gate.param}", "input=" + str(plain), task="with-input")
     rig.await_start("neighbour")
-    (neighbour,) = worker.folder.with_suffix(".jobs").rglob("plain")
+    folders = os.walk(worker.folder.with_suffix(".jobs"))  # Unlike `rglob`, it bears a folder that vanishes.
+    (neighbour,) = (Path(folder, "plain") for folder, _, files in folders if "plain" in files)
     (rig.folder / "link").symlink_to(worker.folder / "identity")
 
     def read(path: Path) -> int:

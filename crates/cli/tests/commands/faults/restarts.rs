@@ -37,7 +37,7 @@ fn jobs_outlive_a_kill_a_sigterm_and_a_stop() {
     lab.worker.finish().exits(0);
     lab.start_worker();
     lab.run("worker resume --dir lab").exits(0);
-    assert_eq!(lab.run("status lab/a --json").json()["state"], "running");
+    lab.comes_to_run("lab/a");
     lab.release("a");
     lab.has_succeeded_once("a");
 
@@ -78,7 +78,7 @@ fn an_adopted_job_can_be_cancelled() {
 #[test]
 fn stop_can_wait_for_jobs_or_kill_them() {
     let mut lab = Lab::start();
-    lab.hold("a");
+    lab.comes_to_run(&lab.hold("a"));
     let mut stop = lab.spawn("worker stop --dir lab --wait");
     eventually("it stops", || lab.worker.stderr().contains("stopping"));
     assert_eq!(lab.run("status lab/a --json").json()["state"], "running");
@@ -159,7 +159,7 @@ fn a_folder_that_is_copied_under_a_running_job_delivers_its_result() {
     lab.worker.kill();
     lab.worker = lab.spawn("worker run --dir larger");
     eventually("it serves", || lab.worker.stderr().contains("serving"));
-    assert_eq!(lab.run("status lab/a --json").json()["state"], "running");
+    lab.comes_to_run("lab/a");
     lab.release("a");
     lab.has_succeeded_once("a");
 }
