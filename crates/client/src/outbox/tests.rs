@@ -11,10 +11,13 @@ use tempfile::TempDir;
 thread_local! {
     /// The segment's bytes at each sync. The last is all that a power cut is sure to leave.
     static SYNCED: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+    /// What a tool writes over the segment during the next sync.
+    static OVERWRITE: RefCell<Option<Vec<u8>>> = const { RefCell::new(None) };
 }
 
 pub fn note_sync(path: &Path) {
     SYNCED.with_borrow_mut(|all| all.push(fs::read(path).unwrap()));
+    OVERWRITE.take().into_iter().for_each(|bytes| fs::write(path, bytes).unwrap());
 }
 
 fn name(dir: &Path, number: u64) -> Name {
@@ -112,6 +115,19 @@ fn damage_just_after_a_power_cut_does_not_pass_for_a_torn_tail() {
     assert_all_damage_shows(&dir, &path, &left);
     fs::write(&path, left).unwrap();
     assert_eq!(read(&dir).unwrap(), [request(1), request(2)]);
+}
+
+#[test]
+fn a_copy_written_in_place_during_a_sync_leaves_no_damage() {
+    let (dir, _, copy) = filled(&[request(1)]);
+    let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
+    lock(&mut outbox).append(&[statement(1)]).unwrap();
+    let mut held = lock(&mut outbox);
+    OVERWRITE.set(Some(copy));
+    held.append(&[request(2)]).unwrap_err();
+    drop(held);
+    lock(&mut outbox).append(&[request(3)]).unwrap();
+    assert_eq!(read(&dir).unwrap(), [request(1), statement(1), request(3)]);
 }
 
 #[test]
