@@ -89,3 +89,10 @@ CI now ends with the last lines of each failed stage, and says what share of the
 | `upload-starts-again-when-a-holder-dies` | The shared disk, as far as we could reproduce it. Eight copies ran on it beside the other scripts, and each had one upload of 19 to 21 s, at the same moment, against a limit of 18. Eight more ran at that time on the same cores with their own file systems, and their 24 uploads took 14.0 to 14.8 s. | Its own file system. |
 | The scene `full_mirrors` | It ran `worker resume` while the mirrors' disk had no free byte. A mirror takes entries until it next measures its disk, so the command was usually confirmed. When a measurement came first, it rightly was not. A sleep of 12 s before the command forces that. | The scene accepts only a confirmation, or an error that names the lack of room. After that error it repeats the command once there is room. |
 | `a-restore-during-a-pass-over-a-polled-folder-is-never-seen` timed out waiting for a shim to stop. | A worker wakes its shims at intervals, which can undo the script's signal. We read that from the code, and did not force it. | The worker is paused too. So it is in `a-restore-among-lost-events-goes-unseen`, which could miss its trigger. |
+| `run-folder-where-the-parent-is-closed-or-another-disk` | The worker removed a folder while the script's `glob` walked it. That is an error before Python 3.12. | The rig's `glob` passes over such a folder, in every script. |
+| `copying-tools-under-load-lose-no-job` | [The product's](bugs/a-copy-during-a-sync-damages-a-home.md). | |
+| `stop_can_wait_for_jobs_or_kill_them` saw `accepted`. | A job counts as running only once its shim has reported, a little after its task began. | This test and five like it first wait for that report. |
+| `an-abandoned-upload-never-gives-way-to-a-run`, twice at a load of about 150 | It must send 160 MB through the proxy in Python before a deadline of 10 s, so it judges time without reading the clock. | It runs in the timed phase, and outranks its neighbours. |
+| `sheet-of-reagents-locks-the-home-and-overruns-wait` took 22 s against a limit of 20, at a load of about 90. | It needs the cores. By `perf`, much of its time goes to the keys' lookalikes. | It outranks its neighbours. That does not help against a host that takes the cores. |
+
+All but the first two were found by running the suites again and again, mostly twice at once on the same 14 cores. **We do not know which untimed script failed in that run of CI.**

@@ -24,4 +24,5 @@ def case_the_wait_ends_and_the_home_stays_usable():
         return f"{took:.0f} s"
 
 
+outrank_other_scripts()
 main(globals())
