@@ -7,14 +7,8 @@ mod results;
 pub use pins::to_place;
 
 use super::{
-    Error, Result, StartPermit, Unspent, Worker,
-    admission::clip,
-    children::CANCELLED,
-    commits::Step,
-    ending::unstarted,
-    gate::Obstacle,
-    scheduler::Stage,
-    sources::BLAMES_A_SOURCE,
+    Error, Result, StartPermit, Unspent, Worker, admission::clip, children::CANCELLED,
+    commits::Step, ending::unstarted, gate::Obstacle, scheduler::Stage, sources::BLAMES_A_SOURCE,
 };
 use crate::{
     pool::{Dispatcher, Event},
