@@ -1,6 +1,6 @@
 # A copy during a sync damages a home
 
-**Found by** a model that repeated the regression scripts under load. `copying-tools-under-load-lose-no-job` failed in one of six runs.
+**Found by** a model that repeated the regression scripts under load. `copying-tools-under-load-lose-no-job` failed once in about six runs.
 
 **How it showed.** While `cp -rup` synchronised two homes, both began to answer every command with `damaged_outbox`, and went on doing so. The damage
 began at the very length in the segment's name. The manual warns against such a `cp` beside a running client.

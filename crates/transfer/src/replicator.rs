@@ -50,6 +50,8 @@ pub struct Replicator {
     map: holders::Map,
     /// Blobs that a quorum is not known to hold.
     short: BTreeSet<BlobId>,
+    /// Blobs whose spare copies wait for the repairs, which may need the room.
+    put_off_spares: BTreeSet<BlobId>,
     /// Blobs whose holders are to be chosen afresh.
     to_place: BTreeSet<BlobId>,
     /// Blobs that the mirrors are to drop for now, each with the one that it makes room for.
@@ -304,6 +306,7 @@ impl Replicator {
         self.pushes.remove(blob);
         self.families.leave(blob);
         self.short.remove(&blob);
+        self.put_off_spares.remove(&blob);
         self.withdrawn.remove(&blob);
         self.to_place.remove(&blob);
         let tracked = self.blobs.remove(&blob);

@@ -4,7 +4,7 @@ mirror shows room that its refill needs. CONTROL=1 pauses the worker first."""
 from steps import *
 
 
-def case_every_result_gets_its_copies():
+def case_every_result_gets_its_copies(age=0):
     with Rig(3, relay_flags=["--result-quota", "20MiB"]) as rig:
         flags, rig.node_flags = rig.node_flags, []
         rig.kill("relay2"), rig.start_relay(2)
@@ -24,6 +24,7 @@ def case_every_result_gets_its_copies():
             if state() != "succeeded":
                 break
         need(not rig.starts()[f"k{n}"], "set-up: the last reagent should wait for room")
+        time.sleep(age)
         if os.environ.get("CONTROL") == "1":
             rig.cli("worker", "pause", "--dir", rig.folders["w"])
         mirrors = lambda: {it["address"] for it in status()["journal"]["mirrors"] if it["role"] == "member"}
@@ -34,6 +35,11 @@ def case_every_result_gets_its_copies():
             until(lambda before=before: len(now := mirrors()) == 3 and now != before, "the new mirror", 90)
             time.sleep(3)
             until(lambda: is_whole(status()), "a second copy of each result", 20)
+
+
+def case_spare_copies_leave_room_for_the_repairs():
+    """A result is due a spare copy once nobody has collected it for 10 s."""
+    case_every_result_gets_its_copies(age=12)
 
 
 main(globals())

@@ -207,8 +207,13 @@ impl Copier {
         let Want { item, pieces, urgency, .. } = &self.wants[&key].0;
         let mut pieces = pieces.clone();
         catalog.get(owner, blob).inspect(|held| subtract(&mut pieces, &held.pieces()));
+        // The catalog counts a blob only from its first piece, and many fetches begin at once.
+        let uncounted =
+            self.running.keys().filter(|it| it.0 == owner && catalog.get(it.0, it.1).is_none());
+        let coming =
+            uncounted.map(|it| self.wants[it].0.item.count).fold(item.count, u32::saturating_add);
         let has_room = catalog.admit(owner, *item, false, now)
-            && (*urgency != Urgency::Spare || catalog.has_room_to_spare(owner, item.count, now));
+            && (*urgency != Urgency::Spare || catalog.has_room_to_spare(owner, coming, now));
         if !has_room {
             return self.fail(key, now);
         }

@@ -114,6 +114,10 @@ impl Plan {
                 Name::Blob(..) => plan.blobs.extend(want(Urgency::Repair)),
             }
         }
+        // A spare copy never gives way, so it must not take the room that a repair needs.
+        if !plan.short_blobs.is_empty() {
+            plan.blobs.retain(|want| want.urgency != Urgency::Spare);
+        }
         // A left input is taken only beside the item that names it, which may be any of these.
         if plan.blobs.iter().any(|want| is_tray(&want.owner)) {
             unheld.into_iter().for_each(|(from, id)| plan.items.entry(from).or_default().push(id));

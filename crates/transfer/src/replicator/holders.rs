@@ -108,16 +108,40 @@ impl Replicator {
         if has_changed {
             self.reconsider();
         }
-        mem::take(&mut self.to_place).into_iter().for_each(|blob| self.place(blob, now));
+        // These come last, once it is known whether any other needs a repair.
+        let (mut spares, others): (BTreeSet<_>, _) =
+            mem::take(&mut self.to_place).into_iter().partition(|&blob| self.is_due_a_spare(blob));
+        others.into_iter().for_each(|blob| self.place(blob, false, now));
+        if spares.is_empty() && self.put_off_spares.is_empty() {
+            return;
+        }
+        let is_repair = |blob: &BlobId| {
+            self.blobs.get(blob).is_some_and(|it| !it.is_awaited) && self.status(*blob).recoverable
+        };
+        let may_spare = !self.short.difference(&spares).any(is_repair);
+        match may_spare {
+            true => spares.append(&mut self.put_off_spares),
+            false => self.put_off_spares.extend(&spares),
+        }
+        spares.into_iter().for_each(|blob| self.place(blob, may_spare, now));
     }
 
-    fn place(&mut self, blob: BlobId, now: Duration) {
-        let lacking = quorum::size(self.members().count()).saturating_sub(self.holders(blob).len());
+    fn lacking(&self, blob: BlobId) -> usize {
+        quorum::size(self.members().count()).saturating_sub(self.holders(blob).len())
+    }
+
+    fn is_due_a_spare(&self, blob: BlobId) -> bool {
+        self.blobs.get(&blob).is_some_and(|it| it.item.wants_spare.is_some())
+            && self.lacking(blob) == 0
+    }
+
+    fn place(&mut self, blob: BlobId, may_spare: bool, now: Duration) {
+        let lacking = self.lacking(blob);
         let is_due = lacking > 0;
         let is_due = is_due && self.supplier(blob).is_none();
         let chosen = if is_due { self.candidates(blob, lacking, now) } else { Vec::new() };
         let offers = Vec::from_iter(self.mirrors.iter().map(|mirror| {
-            let urgency = self.urgency(blob, mirror, &chosen, is_due)?;
+            let urgency = self.urgency(blob, mirror, &chosen, may_spare && !is_due)?;
             self.offer(blob, mirror, urgency, |it| it.is_source(now))
         }));
         let Some(tracked) = self.blobs.get_mut(&blob) else { return };
@@ -148,12 +172,12 @@ impl Replicator {
         blob: BlobId,
         mirror: &Mirror,
         chosen: &[Address],
-        is_short: bool,
+        may_spare: bool,
     ) -> Option<Urgency> {
         let tracked = self.blobs.get(&blob)?;
         if !chosen.contains(&mirror.address) {
             let wants_spare = tracked.item.wants_spare.is_some();
-            (wants_spare && !is_short && !mirror.former).then_some(Urgency::Spare)
+            (wants_spare && may_spare && !mirror.former).then_some(Urgency::Spare)
         } else if tracked.is_awaited && !(tracked.prefers_fetches && tracked.rank.is_early) {
             (tracked.item.count as usize > FEW_PIECES
                 || tracked.prefers_fetches
