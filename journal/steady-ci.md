@@ -91,6 +91,7 @@ CI now ends with the last lines of each failed stage, and says what share of the
 | `a-restore-during-a-pass-over-a-polled-folder-is-never-seen` timed out waiting for a shim to stop. | A worker wakes its shims at intervals, which can undo the script's signal. We read that from the code, and did not force it. | The worker is paused too. So it is in `a-restore-among-lost-events-goes-unseen`, which could miss its trigger. |
 | `run-folder-where-the-parent-is-closed-or-another-disk` | The worker removed a folder while the script's `glob` walked it. That is an error before Python 3.12. | The rig's `glob` passes over such a folder, in every script. |
 | `copying-tools-under-load-lose-no-job` | [The product's](bugs/a-copy-during-a-sync-damages-a-home.md). | |
+| `new-disk-at-the-quota-starts-a-reagent-that-cannot-be-stored`, in 5 of 24 runs under load | [The product's](bugs/spare-copies-take-the-room-of-repairs.md). | |
 | `stop_can_wait_for_jobs_or_kill_them` saw `accepted`. | A job counts as running only once its shim has reported, a little after its task began. | This test and five like it first wait for that report. |
 | `an-abandoned-upload-never-gives-way-to-a-run`, twice at a load of about 150 | It must send 160 MB through the proxy in Python before a deadline of 10 s, so it judges time without reading the clock. | It runs in the timed phase, and outranks its neighbours. |
 | `sheet-of-reagents-locks-the-home-and-overruns-wait` took 22 s against a limit of 20, at a load of about 90. | It needs the cores. By `perf`, much of its time goes to the keys' lookalikes. | It outranks its neighbours. That does not help against a host that takes the cores. |
