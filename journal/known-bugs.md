@@ -25,12 +25,5 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 ## Not checked
 
 - The fleet's tests became [weaker](review-of-changed-tests.md) in the redesign, and only some of that has been made good.
-- The flood's full outage, separate machines, a real NFS server and macOS are untried since the redesign.
+- The flood's full outage, a real NFS server and macOS are untried since the redesign.
 - The model of handovers has no liars, trims or quotas.
-
-## Seeds that fail
-
-Two of the 12,500 seeds from 41000000 fail at f3bdb1ef, and the product or the checker may be at fault.
-
-- In 41011424, a recovered worker has a gap in its journal, and answers `unknown` for an accepted job. The checker calls that job forgotten while it was owed.
-- In 41001032, one of a guest's jobs stays open.
