@@ -1,9 +1,11 @@
 //! `batch --cancel`: finds each row's job, and cancels them as one set.
 
+use std::collections::HashMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
-use sealrun_client::{Client, Error, JobState, Spec};
+use sealrun_client::{Client, Error, JobState, Spec, Work};
+use sealrun_protocol::JobId;
 use sealrun_sheet::{Job, Series};
 
 use super::{Batch, report};
@@ -17,14 +19,17 @@ pub async fn run(
     rows: &[Job],
     start: impl FnOnce() -> std::io::Result<Stop>,
 ) -> Result<ExitCode> {
-    let series = series(client, args, rows).await.context("no job was cancelled")?;
-    let is_known = |&index: &usize| rows[index].key.is_some() || series.intents[index].is_some();
+    let (series, foreign, works) =
+        series(client, args, rows).await.context("no job was cancelled")?;
+    let is_known = |at: &usize| {
+        rows[*at].key.is_some() || series.intents[*at].is_some() || foreign.contains_key(at)
+    };
     let (known, unknown): (Vec<_>, Vec<_>) = (0..rows.len()).partition(is_known);
-    let spec =
-        |&at: &usize| Spec { intent: series.intents[at].map(|it| it.0), ..args.spec(&rows[at]) };
-    let ids = client
-        .cancel_specs(known.iter().map(|at| (spec(at), None)).collect(), sets::reach(args.queued))
-        .await;
+    let spec = |&at: &usize| {
+        let spec = Spec { contents: works[at].map(|it| it.contents[0]), ..args.spec(&rows[at]) };
+        (series.mark(at, spec), foreign.get(&at).copied())
+    };
+    let ids = client.cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued)).await;
     let ids = ids.map_err(|error| match error {
         Error::Spec { index, source } => {
             anyhow!(*source).context(format!("row {}", rows[known[index]].row))
@@ -43,19 +48,24 @@ pub async fn run(
     let code = sets::summarise(&jobs);
     let Some(&first) = unknown.first() else { return Ok(code) };
     output::note(format_args!(
-        "this home has never run row {}, which has no key, so it is not cancelled ({} in all). If \
-         another machine sent it, cancel the sheet there",
+        "this home has never run row {}, which has no key, and its worker has named no job for it. So \
+         it is not cancelled ({} in all). If another machine sent it, cancel the sheet there",
         rows[first].row,
         unknown.len()
     ));
     Ok(JobState::Pending.exit_code().into())
 }
 
-async fn series(client: &Client, args: &Batch, rows: &[Job]) -> Result<Series> {
+async fn series(
+    client: &Client,
+    args: &Batch,
+    rows: &[Job],
+) -> Result<(Series, HashMap<usize, JobId>, Vec<Option<Work>>)> {
     let works = client.identify(rows.iter().map(|row| args.spec(row))).await;
     let works = works.map_err(|error| args.blame(error, |index| &rows[index]))?;
-    let series = Series::look_up(client, args.attempt(rows, &works)?).await?;
+    let mut series = Series::look_up(client, args.attempt(rows, &works)?).await?;
+    let foreign = series.heed_workers(client, args.attempt(rows, &works)?).await?;
     // A row whose request is missing would pass for one that never started.
     super::sent_rows(client, &series, rows).await?;
-    Ok(series)
+    Ok((series, foreign, works))
 }
