@@ -2,11 +2,11 @@
 
 use super::{FIRST, POOL, PoolStory, SUCCEEDED, Told};
 use crate::{
-    story::{cache::any_inputs, grants::GUEST},
-    world::{Sizes, Who},
+    story::grants::GUEST,
+    world::{Sizes, Who, blob_of},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::{BlobId, JobId, message::ClientMessage};
+use sealrun_protocol::{BlobId, JobId, Secret, message::ClientMessage};
 use sealrun_transfer::{answer::ReadPieces, stored::Stored};
 use std::time::Duration;
 
@@ -106,7 +106,8 @@ fn a_revoked_user_releases_no_result_in_a_pool() -> Told {
 fn a_pools_input_skips_its_disk_and_outlasts_silent_mirrors() -> Told {
     let mut pool = PoolStory::with_only(FIRST)?;
     pool.pause(FIRST);
-    let inputs = any_inputs(&mut pool.world().dice, 40);
+    // A member lists what it borrows, and a simulated tree has no manifest.
+    let inputs = blob_of(Secret(pool.world().dice.rng().bytes()), 40);
     let draft = Draft { inputs: Some(inputs.clone()), ..pool.story().draft("quick") };
     let job = pool.world().submit(0, vec![draft])[0];
     pool.idle(60)?;
