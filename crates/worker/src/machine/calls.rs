@@ -130,9 +130,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Borrow(_, _, it, _) if self.state.has_had_grant(it.user.address()) => {
                 true
             }
-            ClientMessage::Borrow(_, _, it, _)
-                if self.dispatcher().is_some_and(|pool| pool.has_member(it.user.address())) =>
-            {
+            ClientMessage::Borrow(_, _, it, _) if self.executor.has_member(it.user.address()) => {
                 true
             }
             _ => left.next().is_some(),
@@ -192,9 +190,7 @@ impl<D: Disk> Worker<D> {
             ClientMessage::Tasks => {
                 let mut tasks = self.config.tasks.describe();
                 // So that asking for one gets the reason for its refusal.
-                tasks.extend(
-                    self.dispatcher().iter().flat_map(|it| it.catalogue().reagents()).cloned(),
-                );
+                tasks.extend(self.executor.refused_tasks().cloned());
                 let grant = self.state.grant_of(user);
                 tasks.retain(|task| grant.is_some_and(|grant| grant.allows(&task.name)));
                 self.send_after_grant(caller, WorkerMessage::Tasks(tasks));

@@ -1,9 +1,7 @@
 //! A cancel is in the journal before anybody hears that it counts: as the job's outcome, or as a
 //! record of its own where the job cannot end at once.
 
-use super::{
-    Effect, Result, Worker, commits::Step, ending::unstarted, scheduler::Stage, sessions::Caller,
-};
+use super::{Result, Worker, commits::Step, ending::unstarted, scheduler::Stage, sessions::Caller};
 use crate::state::{
     Phase,
     cancel_sets::{self, Due},
@@ -39,10 +37,8 @@ impl<D: Disk> Worker<D> {
             // Its folder is being written to.
             Stage::Staging | Stage::Launched => {
                 active.cancelled = Some(why.into());
-                match &mut self.pool {
-                    _ if !active.is_launched() => {}
-                    Some(pool) => pool.dispatcher.cancel(job),
-                    None => self.effects.push_back(Effect::Cancel(job)),
+                if active.is_launched() {
+                    self.cancel_launched(job);
                 }
                 self.record(Record::Cancelled(job, why.into()))
             }

@@ -82,7 +82,7 @@ impl<D: Disk> Worker<D> {
         permit: Permit,
     ) -> Result {
         let signer = permit.user.address();
-        if signer == caller.user && self.pool.is_some() {
+        if signer == caller.user && !self.executor.keeps_files() {
             return self.relay(caller, ticket, job);
         }
         let (asked, named) = (job, self.state.whole_id(job));
@@ -161,7 +161,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn loan_of(&mut self, job: JobId, user: Address) -> Result<Option<Loan>> {
         let statement = self.last_statement(job, self.state.jobs[&job])?;
         let mut access = None;
-        if (self.pool.is_some() || self.state.blobs.contains_key(&job))
+        if (!self.executor.keeps_files() || self.state.blobs.contains_key(&job))
             && let Statement { verdict: Verdict::Ended(outcome), .. } =
                 codec::decode(&statement.body)?
             && outcome.output.as_ref().is_some_and(|it| !it.is_inline())

@@ -442,7 +442,7 @@ impl<D: Disk> Worker<D> {
     ) -> Result {
         let (statement, access) = match attached {
             // Only a pool attaches an outcome that has a large result.
-            Some((key, _)) if self.pool.is_none() => (Enclosure::Attached(key), None),
+            Some((key, _)) if self.executor.keeps_files() => (Enclosure::Attached(key), None),
             _ => {
                 let Some(loan) = self.loan_of(job, filing.reader)? else { return Ok(()) };
                 (

@@ -12,6 +12,7 @@
 //! | `State` | what the journal's records add up to |
 //! | `Commits` | the records on their way into the journal, and what waits for them |
 //! | `Scheduler` | the stage of each unfinished job, the queue and the slots |
+//! | `Executor` | whether jobs run here or on a pool's members, and what is known of those |
 //! | `Sessions` | clients' sessions, who watches which job, and what waits to be sent |
 //! | `Space`, `Uploads` | the room that is promised, and input files that are on their way |
 //!
@@ -113,6 +114,7 @@ pub struct Worker<D: Disk> {
     state: State,
     commits: commits::Commits,
     scheduler: scheduler::Scheduler,
+    executor: pool::Executor,
     sessions: sessions::Sessions,
     space: space::Space,
     uploads: space::Uploads,
@@ -133,8 +135,6 @@ pub struct Worker<D: Disk> {
     packers: BTreeMap<JobId, packing::Packer>,
     parents: children::Parents,
     policy: policy::Policy,
-    /// If its tasks run on other workers.
-    pool: Option<Box<pool::Pool>>,
     readers: readers::Readers,
     settings: settings::Standing,
     sources: sources::Sources,
@@ -205,17 +205,13 @@ impl<D: Disk> Worker<D> {
             Settings { own_mirrors, own_may_be_old: true, recovering, has_served, ..settings };
         let space =
             space::Space::new(disk.capacity().unwrap_or_default().size, settings.reserve_bytes);
-        let dispatcher = || crate::pool::Dispatcher::new(identity.clone(), rng.fork());
-        let pool = config.is_pool().then(dispatcher).map(|it| pool::Pool::new(it).into());
-        let first = Effect::Blobs(crate::blobs::Call::LeaveInputsOnMirrors);
-        let effects = VecDeque::from_iter(config.is_pool().then_some(first));
+        let (executor, scheduler, first) = pool::Executor::new(&config, &identity, &mut rng);
+        let effects = VecDeque::from_iter(first);
         Ok(Self {
             journal: Journal::open(disk, identity.clone(), settings, rng.fork(), now)?,
             commits: commits::Commits::new(identity.clone()),
-            scheduler: match pool {
-                Some(_) => scheduler::Scheduler::without_slots(),
-                None => scheduler::Scheduler::new(&config),
-            },
+            scheduler,
+            executor,
             sessions: sessions::Sessions::new(identity.clone()),
             settings: settings::Standing::new(config.clone()),
             identity,
@@ -244,7 +240,6 @@ impl<D: Disk> Worker<D> {
             packers: BTreeMap::new(),
             parents: Default::default(),
             policy: Default::default(),
-            pool,
             readers: Default::default(),
             sources: Default::default(),
             spill: Default::default(),
@@ -269,7 +264,7 @@ impl<D: Disk> Worker<D> {
         self.claims.iter_mut().for_each(|claims| claims.handle_link(&event, now.tick));
         self.partings.handle_link(&event, now.tick);
         self.sources.asker.handle_link(&event, now);
-        self.pool.iter_mut().for_each(|it| it.dispatcher.handle_link(&event, now.tick));
+        self.executor.handle_link(&event, now.tick);
         self.effects.extend(crate::blobs::Call::for_hint(&event).map(Effect::Blobs));
         match &event {
             LinkEvent::Delivery(delivery) => match Envelope::decode(&delivery.head) {
@@ -346,7 +341,7 @@ impl<D: Disk> Worker<D> {
         self.hand_back_if_stopping()?;
         self.start_jobs()?;
         self.guard_instruments();
-        self.pool.iter_mut().for_each(|it| it.dispatcher.flush(&mut self.commands));
+        self.executor.flush(&mut self.commands);
         self.remove_spilled()?;
         self.advance_uploads()?;
         self.obey_policy();
@@ -392,7 +387,7 @@ impl<D: Disk> Worker<D> {
             self.partings.poll_timeout(self.now.tick),
             self.sources.poll_timeout(self.now.tick).filter(|_| self.serving),
             self.scheduler.poll_timeout(self.now.tick),
-            self.dispatcher().and_then(|it| it.poll_timeout()).filter(|_| self.serving),
+            self.executor.poll_timeout().filter(|_| self.serving),
             self.supervision.poll_timeout(),
             self.outflows.poll_timeout(self.now.tick),
             self.journal.poll_timeout(),

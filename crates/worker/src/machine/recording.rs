@@ -145,13 +145,8 @@ impl<D: Disk> Worker<D> {
             Step::Unpin(job) => self.unpin(job, self.state.clock.time_ms()),
             Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Claims(due) => self.handle_claims_committed(due),
-            Step::Order(member, order) if let Some(pool) = self.dispatcher_mut() => {
-                pool.order(member, order)
-            }
-            Step::Heard(member) if let Some(pool) = self.dispatcher_mut() => {
-                pool.note_committed(member)
-            }
-            Step::Order(..) | Step::Heard(_) => {}
+            Step::Order(member, order) => self.executor.order(member, order),
+            Step::Heard(member) => self.executor.note_committed(member),
             Step::Effect(effect) => self.effects.push_back(effect),
         }
     }

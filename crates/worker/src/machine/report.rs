@@ -106,8 +106,8 @@ impl<D: Disk> Worker<D> {
             suspended: self.scheduler.suspended(),
             running: self.scheduler.running(),
             storing: self.scheduler.storing(),
-            slots: self.dispatcher().map_or(self.config.slots, |it| it.slots(self.now.tick)),
-            members: self.dispatcher().map(|it| it.status(self.now.tick)),
+            slots: self.configured_slots(),
+            members: self.executor.members(self.now.tick),
             jobs: self.state.jobs.len() - self.state.overdue.len(),
             stranded: Some(self.stranded_results()).filter(|&count| count > 0),
             kept: self.state.overdue.len(),
@@ -142,12 +142,8 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn load(&self) -> Load {
-        let Self { scheduler, config, now, .. } = self;
-        let ledger = scheduler.stock.ledger();
-        let (running, slots, (used, resources)) = match self.dispatcher() {
-            Some(pool) => (pool.running(), pool.slots(now.tick), pool.use_of_resources(now.tick)),
-            None => (scheduler.running(), scheduler.slots(), (ledger.used(), ledger.total)),
-        };
+        let Self { scheduler, config, .. } = self;
+        let (running, slots, (used, resources)) = self.occupancy();
         let has_needs = config.tasks.iter().any(|(_, task)| task.needs.is_some());
         Load {
             running: running as u64,

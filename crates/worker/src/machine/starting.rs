@@ -11,7 +11,7 @@ use super::{
     scheduler::{Active, PendingStart, Stage, Turn, Unspent},
 };
 use crate::state::record::Record;
-use sealrun_protocol::{Hash, JobId, job::State};
+use sealrun_protocol::{Amount, Hash, JobId, job::State};
 use sealrun_runner::{Finished, Tasks};
 use sealrun_storage::Disk;
 use std::collections::HashSet;
@@ -94,43 +94,37 @@ impl<D: Disk> Worker<D> {
 
     fn give_slots(&mut self, room: &mut Option<Room>) -> Result {
         while let Some(turn) = self.gate().next_for_slot() {
-            let (job, host) = match turn {
-                Turn::Slot(job, host) => (job, host),
-                Turn::Waitlist(job) => {
-                    self.scheduler.join_waitlist(job, self.now.tick);
-                    continue;
-                }
-            };
-            self.pin_sheet(job)?;
-            let needs = host.and_then(|_| self.gate().needs(job));
-            if let Some(pool) = &mut self.pool {
-                let job_to_place =
-                    super::pool::to_place(job, &self.scheduler[&job], &self.state.pools);
-                pool.dispatcher.place(job_to_place, host, self.journal.epoch(), self.now.tick);
-                needs.inspect(|&it| {
-                    self.scheduler.note_holding(job, it, pool.dispatcher.resources())
-                });
-                self.scheduler.take_turn(job);
-                self.set_stage(job, Stage::Staging);
-                continue;
+            match turn {
+                Turn::Slot(job, host) => self.give_slot(job, host, room)?,
+                Turn::Waitlist(job) => self.scheduler.join_waitlist(job, self.now.tick),
             }
-            if let Err(obstacle) = self.find_room(job, room) {
-                self.space.note_shortage(self.scheduler[&job].task(), obstacle);
-                continue;
-            }
-            let ahead = self.scheduler.take_turn(job);
-            self.set_stage(job, Stage::Staging);
-            self.scheduler.set_ahead(job, ahead);
-            if let Some(needs) = needs {
-                self.scheduler.give_share(job, self.scheduler.stock.choose(needs));
-            }
-            let active = self.scheduler.job_mut(job);
-            active.is_unpacking = active.inputs.is_some() || active.has_sources();
-            active.has_files |= active.is_unpacking;
-            match active.inputs.clone() {
-                Some(inputs) => self.effects.push_back(Effect::Unpack(job, *inputs, None)),
-                None => self.unpack_next(job)?,
-            }
+        }
+        Ok(())
+    }
+
+    /// Gives the job a slot on this machine, if there is room for its files.
+    pub(super) fn stage_here(
+        &mut self,
+        job: JobId,
+        needs: Option<Amount>,
+        room: &mut Option<Room>,
+    ) -> Result {
+        if let Err(obstacle) = self.find_room(job, room) {
+            self.space.note_shortage(self.scheduler[&job].task(), obstacle);
+            return Ok(());
+        }
+        let ahead = self.scheduler.take_turn(job);
+        self.set_stage(job, Stage::Staging);
+        self.scheduler.set_ahead(job, ahead);
+        if let Some(needs) = needs {
+            self.scheduler.give_share(job, self.scheduler.stock.choose(needs));
+        }
+        let active = self.scheduler.job_mut(job);
+        active.is_unpacking = active.inputs.is_some() || active.has_sources();
+        active.has_files |= active.is_unpacking;
+        match active.inputs.clone() {
+            Some(inputs) => self.effects.push_back(Effect::Unpack(job, *inputs, None)),
+            None => self.unpack_next(job)?,
         }
         Ok(())
     }
@@ -210,7 +204,7 @@ impl<D: Disk> Worker<D> {
         let supervisor = self.supervision.id();
         let sources = self.sources.digests(&job);
         self.scheduler.job_mut(job).sources.clone_from(&sources);
-        let child = self.dispatcher().and_then(|it| it.child_of(&job)).map(Box::new);
+        let child = self.executor.child_of(&job).map(Box::new);
         self.record(Record::Started {
             job,
             ahead,
@@ -252,10 +246,7 @@ impl<D: Disk> Worker<D> {
             self.end(job, unstarted(State::Failed, &why))?;
         } else if let Stage::Starting(start) = self.set_stage(job, Stage::Launched) {
             let permit = start.permit(&self.journal);
-            match self.pool {
-                Some(_) => self.dispatch(permit)?,
-                None => self.effects.push_back(Effect::Launch(permit)),
-            }
+            self.execute(permit)?;
             self.scheduler.note_launch(self.now.tick);
         }
         Ok(true)
@@ -329,11 +320,7 @@ impl<D: Disk> Worker<D> {
             );
             self.name_readers(job, payload.blob_ids());
         }
-        if let (Stage::Queued | Stage::Awaiting | Stage::Suspended, Some(pool)) =
-            (&stage, self.dispatcher_mut())
-        {
-            pool.unplace(&job);
-        }
+        self.executor.note_stage(&job, &stage);
         let left = self.scheduler.set_stage(job, stage);
         if self.scheduler[&job].has_sources() {
             self.follow_stage(job);

@@ -154,7 +154,7 @@ impl<D: Disk> Worker<D> {
 
     /// A pool's take none of its disk, unless it has only one mirror.
     fn room_for_inputs(&self, left: Room) -> Room {
-        let is_passing = self.pool.is_some() && self.journal.mirrors().count() > 1;
+        let is_passing = !self.executor.keeps_files() && self.journal.mirrors().count() > 1;
         Room { disk: if is_passing { u64::MAX / 2 } else { left.disk }, ..left }
     }
 

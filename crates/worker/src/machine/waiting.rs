@@ -44,7 +44,7 @@ impl<D: Disk> Worker<D> {
             caution: 0,
         };
         match stage {
-            _ if self.pool.is_some() => Promise::default(),
+            _ if !self.executor.keeps_files() => Promise::default(),
             Stage::Queued | Stage::Awaiting if active.has_sources() => {
                 Promise { room: self.sources.promise(&job), caution: 0 }
             }
@@ -206,7 +206,8 @@ impl<D: Disk> Worker<D> {
         let is_short =
             [Storage::Disk, Storage::Mirrors].iter().any(|&it| self.space.is_short_on(it));
         // A pool that has restarted cannot tell how much room its broken uploads hold.
-        let is_short = is_short || self.pool.is_some() && self.uploads.first_reason().is_some();
+        let is_short =
+            is_short || !self.executor.keeps_files() && self.uploads.first_reason().is_some();
         if self.uploads.cache.has_idle()
             && (is_short || self.space.are_mirrors_full() || self.is_disk_tight())
         {

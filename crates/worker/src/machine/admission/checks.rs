@@ -32,7 +32,9 @@ impl<D: Disk> Worker<D> {
             return Decision::NotNow(Wait::Clocks);
         }
         match self.check(request, grant, cancel) {
-            Err((Reason::UnknownTask | Reason::DoesNotFit, _)) if self.awaits_members() => {
+            Err((Reason::UnknownTask | Reason::DoesNotFit, _))
+                if self.executor.awaits_members(self.now.tick) =>
+            {
                 Decision::NotNow(Wait::Busy)
             }
             Err((reason, why)) => Decision::Settle(Verdict::Refused(reason, why)),
@@ -88,12 +90,12 @@ impl<D: Disk> Worker<D> {
         if cancel {
             return Ok(Hash::default());
         }
-        if self.dispatcher().is_some_and(|it| it.catalogue().is_reagent(name)) {
+        if self.executor.refused_tasks().any(|it| it.name == *name) {
             return Err((Reason::NotAllowed, not_in_pools(name)));
         }
         let unknown = || (Reason::UnknownTask, format!("the worker has no task {name:?}"));
         let task = self.config.tasks.get(name).ok_or_else(unknown)?;
-        if let Some(excess) = self.gate().excess_of(name) {
+        if let Some(excess) = self.excess_of(name) {
             return Err((Reason::DoesNotFit, clip(format!("the task {name:?} needs {excess}"))));
         }
         if task.require_key && request.key.is_none() {

@@ -101,7 +101,7 @@ impl<D: Disk> Worker<D> {
         let held = grant.as_ref().and_then(|grant| self.held_keys(grant, &request).pop());
         let held = held.filter(|_| !cancel || key.is_some());
         let row = grant.as_ref().and_then(|grant| self.row_record(job, &request, grant));
-        let signer = self.pool.as_ref().map(|_| Box::new(request.signer()));
+        let signer = self.executor.signer_of(&request);
         let (signed, request) = request.into_parts();
         self.uploads.take(job);
         let bytes = signed.body.len();

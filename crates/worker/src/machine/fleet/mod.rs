@@ -251,8 +251,7 @@ impl<D: Disk> Worker<D> {
                 self.claims.iter_mut().for_each(|claims| claims.ask_soon());
             }
         }
-        report.confirmed &=
-            !self.awaits_members() || self.dispatcher().is_some_and(|it| it.is_empty());
+        report.confirmed &= !self.executor.expects_tasks(self.now.tick);
         self.sessions.send(caller.session, WorkerMessage::Fleet(number, report));
     }
 

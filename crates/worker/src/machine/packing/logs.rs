@@ -22,10 +22,8 @@ impl<D: Disk> Worker<D> {
         session: SessionId,
         (job, stream, offset): (JobId, Stream, u64),
     ) {
-        if let Some(pool) = &mut self.pool
-            && self.scheduler.get(&job).is_some_and(|it| it.is_launched())
-        {
-            return pool.read_log(session, (job, stream, offset));
+        if self.ask_member_for_log(session, (job, stream, offset)) {
+            return;
         }
         let blob = match self.packers.get(&job) {
             Some(packer) if matches!(packer.state, Packing::SettingAside) => return,

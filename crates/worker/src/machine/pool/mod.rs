@@ -1,14 +1,17 @@
 //! A pool is a worker whose [`Dispatcher`] stands in for the runner. This joins the two.
 
+mod executor;
 mod passes;
 mod pins;
 mod results;
 
-pub use pins::to_place;
+pub use executor::Executor;
+
+use pins::to_place;
 
 use super::{
-    Error, Result, StartPermit, Unspent, Worker, admission::clip, children::CANCELLED,
-    commits::Step, ending::unstarted, gate::Obstacle, scheduler::Stage, sources::BLAMES_A_SOURCE,
+    Error, Result, Unspent, Worker, admission::clip, children::CANCELLED, commits::Step,
+    ending::unstarted, gate::Obstacle, scheduler::Stage, sources::BLAMES_A_SOURCE,
 };
 use crate::{
     pool::{Dispatcher, Event},
@@ -35,7 +38,7 @@ const MAY_HAVE_MOVED: &str =
 const MEMBER_REVOKED: &str = "it was sent to a member that the fleet has since revoked";
 
 pub struct Pool {
-    pub dispatcher: Dispatcher,
+    dispatcher: Dispatcher,
     /// Who waits for which part of a log.
     log_reads: VecDeque<(SessionId, (JobId, Stream, u64))>,
     /// By child and user.
@@ -46,7 +49,7 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(dispatcher: Dispatcher) -> Self {
+    fn new(dispatcher: Dispatcher) -> Self {
         let (log_reads, revoked) = Default::default();
         Self {
             dispatcher,
@@ -57,7 +60,7 @@ impl Pool {
         }
     }
 
-    pub fn read_log(&mut self, session: SessionId, at: (JobId, Stream, u64)) {
+    fn read_log(&mut self, session: SessionId, at: (JobId, Stream, u64)) {
         if !self.log_reads.contains(&(session, at)) {
             self.log_reads.truncate(MAX_LOG_READS);
             self.log_reads.push_front((session, at));
@@ -71,22 +74,17 @@ fn may_have_run(note: &str) -> Outcome {
 }
 
 impl<D: Disk> Worker<D> {
-    pub(super) fn dispatcher(&self) -> Option<&Dispatcher> {
-        Some(&self.pool.as_ref()?.dispatcher)
+    fn dispatcher(&self) -> Option<&Dispatcher> {
+        Some(&self.executor.pool()?.dispatcher)
     }
 
-    pub(super) fn dispatcher_mut(&mut self) -> Option<&mut Dispatcher> {
-        Some(&mut self.pool.as_mut()?.dispatcher)
-    }
-
-    /// A new pool has yet to hear which tasks it has.
-    pub(super) fn awaits_members(&self) -> bool {
-        self.dispatcher().is_some_and(|it| !it.knows_its_tasks(self.now.tick))
+    fn dispatcher_mut(&mut self) -> Option<&mut Dispatcher> {
+        Some(&mut self.executor.pool_mut()?.dispatcher)
     }
 
     /// `roster` lacks the grants that have expired.
     pub(super) fn follow_members(&mut self, own: &Membership, roster: &Roster) {
-        let Some(Pool { dispatcher, revoked, has_roster, .. }) = self.pool.as_deref_mut() else {
+        let Some(Pool { dispatcher, revoked, has_roster, .. }) = self.executor.pool_mut() else {
             return;
         };
         *has_roster = true;
@@ -118,7 +116,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn use_members_tasks(&mut self) {
-        if let Some(Pool { dispatcher, .. }) = self.pool.as_deref_mut() {
+        if let Some(Pool { dispatcher, .. }) = self.executor.pool_mut() {
             dispatcher.set_tasks(&self.state.pools.tasks);
             dispatcher.count_votes(self.now.tick);
             self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
@@ -131,7 +129,7 @@ impl<D: Disk> Worker<D> {
 
     /// A pool that has just started has yet to read which members it has, and so which tasks.
     pub(super) fn awaits_its_tasks(&self) -> bool {
-        self.pool.as_ref().is_some_and(|it| !it.has_roster)
+        self.executor.pool().is_some_and(|it| !it.has_roster)
     }
 
     /// Takes in what the members have said.
@@ -150,16 +148,10 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    pub(super) fn dispatch(&mut self, permit: StartPermit) -> Result {
-        let (work, tick) = (self.work_of(permit.job())?, self.now.tick);
-        self.dispatcher_mut().expect("this is a pool").launch(permit, work, tick);
-        Ok(())
-    }
-
     /// An earlier process has committed this child, and may have sent it.
     pub(super) fn resume_child(&mut self, child: Child) {
         let job = to_place(child.job, &self.scheduler[&child.job], &self.state.pools);
-        self.pool.iter_mut().for_each(|it| it.dispatcher.resume(job, child, self.now.tick));
+        self.executor.tell(|it| it.resume(job, child, self.now.tick));
         self.set_stage(child.job, Stage::Launched);
     }
 
@@ -193,7 +185,7 @@ impl<D: Disk> Worker<D> {
 
     /// Such a machine is gone for good, or in a thief's hands. Its jobs may have run.
     fn give_up_on_revoked_members(&mut self) -> Result {
-        let Pool { dispatcher, revoked, .. } = self.pool.as_deref_mut().expect("this is a pool");
+        let Pool { dispatcher, revoked, .. } = self.executor.pool_mut().expect("this is a pool");
         let is_lost = |job| dispatcher.child_of(job).is_some_and(|it| revoked.contains(&it.member));
         let jobs = self.scheduler.jobs().take_while(|_| !revoked.is_empty());
         let jobs = Vec::from_iter(jobs.map(|(job, _)| job));
@@ -220,7 +212,7 @@ impl<D: Disk> Worker<D> {
                 }
             }
             Event::Log(at, bytes) => {
-                let reads = &mut self.pool.as_mut().expect("this is a pool").log_reads;
+                let reads = &mut self.executor.pool_mut().expect("this is a pool").log_reads;
                 for (session, _) in reads.iter().filter(|it| it.1 == at) {
                     self.sessions
                         .send(*session, WorkerMessage::Log(at.0, at.1, at.2, bytes.clone()));
@@ -236,8 +228,8 @@ impl<D: Disk> Worker<D> {
                 }
             }
             Event::Lent(child, access) => {
-                self.pool
-                    .as_mut()
+                self.executor
+                    .pool_mut()
                     .expect("this is a pool")
                     .passes
                     .put((child, access.user), *access);
@@ -291,7 +283,7 @@ impl<D: Disk> Worker<D> {
         if child.is_none_or(|it| self.is_former_name(it.parent.epoch)) {
             return self.end(job, may_have_run(MAY_HAVE_MOVED));
         }
-        let dispatcher = &mut self.pool.as_mut().expect("this is a pool").dispatcher;
+        let dispatcher = &mut self.executor.pool_mut().expect("this is a pool").dispatcher;
         let refusal = match verdict {
             Verdict::Refused(Reason::Expired, _) => None,
             Verdict::Refused(_, why) => Some(why),

@@ -24,7 +24,7 @@ impl<D: Disk> Worker<D> {
         let saved = self.access_cipher().open(&ran_on.child.0, &mut sealed).ok();
         let saved =
             saved.and_then(|it| codec::decode::<Access>(it).ok()).filter(|it| it.user == user);
-        let pool = self.pool.as_mut()?;
+        let pool = self.executor.pool_mut()?;
         let access = saved.or_else(|| pool.passes.get(&(ran_on.child, user)).cloned());
         if access.is_none() {
             pool.dispatcher.order(ran_on.member, Order::Lend(ran_on.child, user));

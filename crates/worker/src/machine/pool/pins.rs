@@ -25,7 +25,7 @@ fn pin_of(active: &Active, saved: &Saved) -> Option<Hash> {
 
 impl<D: Disk> Worker<D> {
     /// The first of a sheet's jobs that is placed decides.
-    pub(in crate::machine) fn pin_sheet(&mut self, job: JobId) -> Result {
+    pub(super) fn pin_sheet(&mut self, job: JobId) -> Result {
         let active = &self.scheduler[&job];
         let sheet = active.sheet.filter(|it| !self.state.pools.pins.contains_key(it));
         let usual = || self.dispatcher()?.catalogue().version(active.task(), None);

@@ -58,7 +58,7 @@ impl<D: Disk> Worker<D> {
 
     fn outcome_in_pool(&mut self, job: JobId) -> Result<Option<Outcome>> {
         let known = self.state.jobs[&job];
-        let has_ended = self.pool.is_some() && known.phase == Phase::Ended;
+        let has_ended = self.dispatcher().is_some() && known.phase == Phase::Ended;
         has_ended.then(|| self.outcome(job, known)).transpose()
     }
 }

@@ -69,7 +69,7 @@ impl<D: Disk> Worker<D> {
         if borrower.wanted.iter().all(|it| it.has_succeeded()) {
             borrower.is_relayed = true;
             let holder = borrower.largest.map(|it| it.1);
-            self.pool.iter_mut().for_each(|it| it.dispatcher.prefer(job, holder));
+            self.executor.prefer(job, holder);
             self.set_stage(job, Stage::Queued);
         }
     }
@@ -82,7 +82,7 @@ impl<D: Disk> Worker<D> {
         alias: JobId,
     ) -> Result {
         let job = self.state.jobs.range(Child::family(alias)).next().map(|it| *it.0);
-        let child = job.and_then(|job| self.dispatcher()?.child_of(&job));
+        let child = job.and_then(|job| self.executor.child_of(&job));
         let Some(Child { job, .. }) = child.filter(|it| it.member == member.user) else {
             return Ok(());
         };

@@ -83,7 +83,7 @@ impl<D: Disk> Worker<D> {
                 return Ok(());
             }
         }
-        if self.pool.is_some() {
+        if !self.executor.keeps_files() {
             self.gather_outcomes(job);
             return Ok(());
         } else if sits_out || !self.has_turn(job) {
