@@ -70,7 +70,7 @@ pub struct Request {
     #[n(18)]
     pub takes_trees: Option<bool>,
     /// Names one run of a sheet, whose jobs of one task a pool runs under one definition.
-    #[n(22)]
+    #[n(19)]
     pub sheet: Option<crate::RowName>,
 }
 
