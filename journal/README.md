@@ -87,6 +87,8 @@ keeper is a shim.
 | [Pools](pools.md) | Why a pool is a second worker. |
 | [What binds a pool](what-binds-a-pool.md) | The client's window, how much a member holds ahead, and four added round trips. |
 | [One definition for a sheet](one-definition-for-a-sheet.md) | Pins, votes and `covers`, which keep a rollout from mixing versions. |
+| [Moving a job after a gap](moving-a-job-after-a-gap.md) | Why a member vouches for its "never started" before its pool moves a job. |
+| [One proof of output](one-proof-of-output.md) | What a blob and a tree must both show before a success is signed. |
 | [Packing needs](packing-needs.md) | How small jobs pass a large one without delaying it, when no job's length is known. |
 | [Priorities](priorities.md) | What a priority is part of, and whose jobs it passes. |
 | [Output that leaves while its task runs](outflow.md) | What leaves while a task runs. |

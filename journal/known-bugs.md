@@ -21,9 +21,14 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 - Mirrors can hand a journal to one that its owner has declared dead.
 - ddc48bfc's `worker recover` wins a term on an upgraded journal before it fails as too old, which may fence a live worker.
 - Files that 0.5.0 dated ahead in an outbox keep their dates. They may win over sound ones under `rsync -u`, or mislead a backup that goes by the newest date.
+- After a grave gap, a pool no longer reviews its earlier children, so members keep their large results.
+- A member may end a keyed child just before it finds a gap that is not grave. If the pool first asks after the owner's word, the job moves.
+- A left `--queued` cancel that is parked for a coordinator may lose its reach.
+- `--replace` is not refused under a coordinator of 0.5.0, which records no replacement.
 
 ## Not checked
 
 - The fleet's tests became [weaker](review-of-changed-tests.md) in the redesign, and only some of that has been made good.
 - The flood's full outage, a real NFS server and macOS are untried since the redesign.
+- Simulated trees of inputs have no manifest, so no seed runs one on a pool's member. Simulated outputs never report a failed write.
 - The model of handovers has no liars, trims or quotas.
