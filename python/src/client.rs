@@ -8,7 +8,9 @@ use sealrun_protocol::{JobId, message::Stream, param};
 use sealrun_sheet::Rerun;
 use serde::Serialize;
 use serde_json::json;
-use std::{collections::BTreeMap, env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration};
+use std::{
+    collections::BTreeMap, env, io, mem, path::PathBuf, process, sync::Mutex, time::Duration,
+};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     task::block_in_place,
