@@ -101,12 +101,18 @@ def case_a_left_source_that_never_runs_fails_its_step():
             rig.cli("submit", "w", "spend", f"tag={key}", "--key", key, "--leave", *flags)
             for worker in ("on", "w"):
                 rig.cli(
-                    "submit", worker, "copy", f"from=sealrun://w/{key}/stdout", "--key", f"{key}2", "--leave"
+                    "submit",
+                    worker,
+                    "copy",
+                    f"from=sealrun://w/{key}/stdout",
+                    "--key",
+                    f"{key}-{worker}",
+                    "--leave",
                 )
         rig.cli("cancel", "w/cancelled", ok=False)
         time.sleep(16)
         rig.start_worker("w")
-        for step in ("on/cancelled2", "on/expired2", "w/cancelled2", "w/expired2"):
+        for step in ("on/cancelled-on", "on/expired-on", "w/cancelled-w", "w/expired-w"):
             job = rig.job("wait", step, "--wait", "60s")
             need((job["state"], job["started"]) == ("failed", False), f"{step}: {job}")
         need(not rig.starts(), f"starts: {dict(rig.starts())}")
