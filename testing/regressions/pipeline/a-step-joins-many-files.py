@@ -54,12 +54,12 @@ def case_a_waiting_step_names_what_is_late():
         (rig.dir / "own").write_text("own\n")
         parts = ["parts=sealrun://ws0/A/stdout", "parts=own", "parts=sealrun://ws0/B/stdout"]
         for worker in ("cpu", "ws0"):
-            rig.cli("submit", worker, "join", *parts, *parts[:2], "--key", "all")
+            rig.cli("submit", worker, "join", *parts, *parts[:2], "--key", f"all-{worker}")
             said = f"waiting for job {late[:12]} to end: its input parts.0002 is late, and 2 of 3 are ready"
-            until(lambda it=worker, said=said: rig.job("status", f"{it}/all")["waiting"] == said, said)
+            until(lambda it=worker, said=said: rig.job("status", f"{it}/all-{it}")["waiting"] == said, said)
         rig.cli("worker", "resume", "--dir", rig.dir / "ws0")
         for worker in ("cpu", "ws0"):
-            job = rig.job("wait", f"{worker}/all", "--wait", "60s")
+            job = rig.job("wait", f"{worker}/all-{worker}", "--wait", "60s")
             need(job["stdout"] == "done A\nown\ndone B\ndone A\nown\n", f"{job}")
 
 
