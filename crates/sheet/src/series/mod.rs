@@ -66,6 +66,8 @@ pub struct Series {
     pub rows: Vec<Option<Row>>,
     /// How many of those rows have been run before.
     pub kept: usize,
+    /// After [`Series::find`], the workers' jobs for rows that have no intent, by the row's index.
+    pub foreign: HashMap<usize, JobId>,
     /// For [`sealrun_client::Spec::sheet`]. Replacements are often meant for a mended task.
     name: Option<RowName>,
     name_of_replacements: Option<RowName>,
@@ -244,7 +246,7 @@ impl Series {
             }
         }
         earlier.sort_by_key(Overlap::order);
-        let kept = match choice::continued(&earlier).filter(|run| !run.is_imported()) {
+        let mut kept = match choice::continued(&earlier).filter(|run| !run.is_imported()) {
             Some(run) => rows.assign([run]),
             None if earlier.is_empty() || attempt.rerun == Rerun::Resume => rows.assign(&earlier),
             None => bail!(
@@ -253,9 +255,17 @@ impl Series {
                 list(&earlier, attempt.jobs)
             ),
         };
-        let intents = Vec::from_iter(kept.into_iter().map(|ran| Some(ran?.intent)));
-        let (kept, rows) = (intents.iter().flatten().count(), vec![None; intents.len()]);
-        Ok(Self { kept, intents, rows, ..Self::default() })
+        let standings = Standings::of(attempt, &earlier);
+        standings.outdated().for_each(|row| kept[row] = None);
+        let told = |(row, ran): (usize, &Option<&Ran>)| standings.told(row, (*ran)?, attempt);
+        let pasts = attempt.pasts.iter().filter(|(row, _)| kept[**row].is_none());
+        Ok(Self {
+            intents: kept.iter().map(|ran| Some((*ran)?.intent)).collect(),
+            rows: kept.iter().enumerate().map(told).collect(),
+            kept: kept.iter().flatten().count(),
+            foreign: pasts.filter_map(|(row, past)| Some((*row, past.own?))).collect(),
+            ..Self::default()
+        })
     }
 
     /// Lets `--again` begin another.

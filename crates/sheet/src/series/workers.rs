@@ -7,15 +7,14 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail};
-use sealrun_client::{Client, Work, core::RowJob};
+use sealrun_client::{Work, core::RowJob};
 use sealrun_protocol::job_key::{Case, form};
 use sealrun_protocol::row::{Names, Past, Row, Rule};
 use sealrun_protocol::{Hash, JobId, RowName};
-use sealrun_storage::folder::RealFolder;
 
 use super::choice::{Overlap, Rows};
-use super::runs::{Ran, Runs, names};
-use super::{Attempt, Rerun, Series};
+use super::runs::{Ran, names};
+use super::{Attempt, Rerun};
 use crate::Job;
 
 /// How many of a row's latest intents are looked up. A daily control has thousands.
@@ -68,41 +67,6 @@ pub fn recent(earlier: &[Overlap], rows: usize) -> Vec<Vec<Hash>> {
         }
     }
     recent
-}
-
-impl Series {
-    /// Adds the workers' word to [`Series::find`]. Returns the jobs that they have for rows whose
-    /// intents are lacking or outdated, by the row's index.
-    pub async fn heed_workers(
-        &mut self,
-        client: &Client,
-        mut attempt: Attempt<'_>,
-    ) -> Result<HashMap<usize, JobId>> {
-        if attempt.works.iter().all(Option::is_none) {
-            return Ok(HashMap::new());
-        }
-        let home = &*RealFolder::at(client.home().dir());
-        let named = attempt.jobs.iter().zip(&attempt.names).enumerate();
-        let named = named.filter_map(|(row, (job, names))| Some((row, job.address, (*names)?)));
-        attempt.pasts = client.ask_about_rows(Vec::from_iter(named).into_iter()).await;
-        let intents = Self::to_look_up(home, &attempt)?;
-        attempt.book = client.row_book(intents, attempt.past_jobs()).await?;
-        let (store, rows, mut earlier) = (Runs::of(home), Rows::of(&attempt), Vec::new());
-        let _lock = store.lock()?;
-        for file in store.files()? {
-            earlier.extend(store.load(file)?.into_iter().filter_map(|run| rows.overlap(file, run)));
-        }
-        earlier.sort_by_key(Overlap::order);
-        let standings = Standings::of(&attempt, &earlier);
-        standings.outdated().for_each(|row| self.intents[row] = None);
-        for (row, ran) in earlier.iter().flat_map(Overlap::shared_rows) {
-            if self.intents[row] == Some(ran.intent) {
-                self.rows[row] = standings.told(row, ran, &attempt);
-            }
-        }
-        let pasts = attempt.pasts.iter().filter(|(row, _)| self.intents[**row].is_none());
-        Ok(pasts.filter_map(|(row, past)| Some((*row, past.own?))).collect())
-    }
 }
 
 impl Standings {

@@ -1,11 +1,9 @@
 //! `batch --cancel`: finds each row's job, and cancels them as one set.
 
-use std::collections::HashMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
 use sealrun_client::{Client, Error, JobState, Spec, Work};
-use sealrun_protocol::JobId;
 use sealrun_sheet::{Job, Series};
 
 use super::{Batch, report};
@@ -19,15 +17,14 @@ pub async fn run(
     rows: &[Job],
     start: impl FnOnce() -> std::io::Result<Stop>,
 ) -> Result<ExitCode> {
-    let (series, foreign, works) =
-        series(client, args, rows).await.context("no job was cancelled")?;
+    let (series, works) = series(client, args, rows).await.context("no job was cancelled")?;
     let is_known = |at: &usize| {
-        rows[*at].key.is_some() || series.intents[*at].is_some() || foreign.contains_key(at)
+        rows[*at].key.is_some() || series.intents[*at].is_some() || series.foreign.contains_key(at)
     };
     let (known, unknown): (Vec<_>, Vec<_>) = (0..rows.len()).partition(is_known);
     let spec = |&at: &usize| {
         let spec = Spec { contents: works[at].map(|it| it.contents[0]), ..args.spec(&rows[at]) };
-        (series.mark(at, spec), foreign.get(&at).copied())
+        (series.mark(at, spec), series.foreign.get(&at).copied())
     };
     let ids = client.cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued)).await;
     let ids = ids.map_err(|error| match error {
@@ -60,12 +57,11 @@ async fn series(
     client: &Client,
     args: &Batch,
     rows: &[Job],
-) -> Result<(Series, HashMap<usize, JobId>, Vec<Option<Work>>)> {
+) -> Result<(Series, Vec<Option<Work>>)> {
     let works = client.identify(rows.iter().map(|row| args.spec(row))).await;
     let works = works.map_err(|error| args.blame(error, |index| &rows[index]))?;
-    let mut series = Series::look_up(client, args.attempt(rows, &works)?).await?;
-    let foreign = series.heed_workers(client, args.attempt(rows, &works)?).await?;
+    let series = Series::look_up(client, args.attempt(rows, &works)?).await?;
     // A row whose request is missing would pass for one that never started.
     super::sent_rows(client, &series, rows).await?;
-    Ok((series, foreign, works))
+    Ok((series, works))
 }
