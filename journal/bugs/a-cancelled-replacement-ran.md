@@ -13,4 +13,8 @@
 **Fix.** Each of them now passes over the job that is to be replaced. The refused cancel stands until `--again`, the cancel by key waits for the
 key's left requests, and the repeat is held.
 
-**Tests.** `client/a-cancelled-replacement-runs`, and the worker's stories in `sets.rs`.
+The first fix missed a replacement that asks for the same work as the first job. The client found that job first, set it aside as an earlier
+turn of the key, and looked no further. It now goes on to the refused cancels, of which it keeps the newest for each way of asking for the key.
+
+**Tests.** `client/a-cancelled-replacement-runs`, the worker's stories in `sets.rs`, and the simulator's
+`a_withdrawn_replacement_stands_beside_other_requests_for_the_same_work`.

@@ -177,6 +177,7 @@ impl Core {
             before.into_iter().for_each(|fact| self.save(Record::Job(job, fact)));
             self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed))));
             self.book.add_statement(statement, held);
+            self.review_twins(job);
         } else {
             entry.hint.take_if(|hint| *hint == Hint::Missing);
         }

@@ -15,6 +15,8 @@ pub(super) struct News {
     held: BTreeSet<Address>,
     /// Requests that are being sent, and to which there may be a new objection.
     pub unchecked: BTreeSet<JobId>,
+    /// Whether any request has ever been withheld, which is rare.
+    pub has_withheld: bool,
 }
 
 impl News {
@@ -70,7 +72,9 @@ impl Core {
             }
             _ => None,
         };
+        let changed = if let Record::Job(job, _) = &record { Some(*job) } else { None };
         self.book.apply(record);
+        changed.into_iter().for_each(|job| self.review_twins(job));
         let job = job.filter(|_| self.has_acted);
         let Some(key) = job.and_then(|job| self.book.job(job)?.key.as_ref()) else { return };
         let alike = self.book.tagged(stem_tag(key)).map(|(job, _)| job);

@@ -3,7 +3,7 @@
 //! While it was pending here, the home's other machine may have given its key to a second worker, or
 //! cancelled the same work.
 
-use super::{Book, Core, Entry, Event};
+use super::{Book, Core, Entry, Event, stem_tag};
 use sealrun_protocol::JobId;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,16 +62,34 @@ impl Core {
         self.book.rival_elsewhere(own, key).or_else(cancelled)
     }
 
-    /// Only watches the job, until it is [tracked](Core::track) again.
+    /// Only watches the job, until it is [tracked](Core::track) again, or its cancelled twin stands
+    /// for it no longer.
     pub fn withhold(&mut self, job: JobId, why: Objection) {
         self.stop_leaving(job);
         let Some(entry) = self.book.job_mut(job) else { return };
         entry.objection = Some(why.into());
+        self.news.has_withheld = true;
         if let Some(peer) = self.peers.get_mut(&entry.worker) {
             peer.withhold(job, entry);
             // The worker has the request, and would accept it once the inputs are there.
             peer.uploads.sender.iter_mut().for_each(|sender| sender.stop(job));
         }
         self.events.push_back(Event::Changed(job));
+    }
+
+    /// Any change of a job can end the cancel that withholds another request for its key. That one is
+    /// then followed as before, so it passes the whole check again before it leaves.
+    pub(super) fn review_twins(&mut self, changed: JobId) {
+        if !self.news.has_withheld {
+            return;
+        }
+        let Some(key) = self.book.job(changed).and_then(|it| it.key.as_ref()) else { return };
+        let is_freed = |(_, it): &(JobId, &Entry)| {
+            matches!(it.objection.as_deref(), Some(Objection::Cancelled(_)))
+                && it.may_repeat()
+                && it.request.as_ref().is_some_and(|own| self.cancelled_twin(&own.0).is_none())
+        };
+        let freed = self.book.tagged(stem_tag(key)).filter(is_freed).map(|(job, _)| job);
+        Vec::from_iter(freed).into_iter().for_each(|job| self.follow(job, true));
     }
 }

@@ -246,12 +246,14 @@ impl Core {
             // A key is a stronger name than an intent, and lets changed content show as a conflict.
             let name = if keyed { Some(work) } else { intent };
             if let Some(job) = name.and_then(|name| {
+                let is_current = |job: &JobId| !self.book.is_other_round(*job, &request);
+                // The job that is to be replaced can have the same work, and must not hide a cancel.
                 let known = || {
                     self.named(name, keyed, again)
                         .or_else(|| self.respelt(&request))
+                        .filter(is_current)
                         .or_else(|| self.withdrawn(&request, name, again))
                 };
-                let is_current = |job: &JobId| !self.book.is_other_round(*job, &request);
                 let serves = |job: &JobId| {
                     let ends_early = leave_ms.is_some_and(|ms| self.ends_early(*job, ms, now));
                     // Only a newer request outranks a cancelled twin.

@@ -91,8 +91,9 @@ mod scripted {
     use crate::{
         dice::Dice,
         story::{DAY, HOUR, sets::begin},
+        world::Who,
     };
-    use sealrun_client::core::Handed;
+    use sealrun_client::core::{Entry, Handed, Objection};
     use sealrun_protocol::{
         Hash,
         job::{State, Verdict},
@@ -135,6 +136,10 @@ mod scripted {
             let job = self.world.submit(0, vec![draft])[0];
             self.world.run_for(WHILE)?;
             Ok(self.world.clients[0].book().and_then(|it| it.job(job)?.verdict().cloned()))
+        }
+
+        fn own_entry(&self, job: JobId) -> &Entry {
+            self.world.clients[0].book().and_then(|it| it.job(job)).expect("the client made it")
         }
 
         fn let_expire(&mut self, jobs: &[JobId]) -> Told {
@@ -227,6 +232,60 @@ mod scripted {
         story.world.run_for(WHILE)?;
         story.world.transact(1, |it| it.cancel_key(draft.worker, "FC1".into(), None));
         assert!(matches!(story.answer_to(draft)?, Some(Verdict::Ended(_))));
+        Ok(())
+    }
+
+    #[test]
+    fn a_withheld_replacement_gets_its_answer_once_its_cancelled_twin_meets_a_conflict() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("reagent");
+        let first = story.world.submit(0, vec![draft])[0];
+        story.calm()?;
+        story.world.switch_off(Who::Copy(0));
+        let draft = story.replacement(first, None);
+        let elsewhere = story.world.transact(0, |it| it.plan(vec![draft.clone()])).expect("a plan");
+        let (pending, twin) = (elsewhere.jobs[0], story.world.submit(0, vec![draft])[0]);
+        story.world.cancel(0, twin);
+        story.world.transact(0, |it| {
+            it.commit(elsewhere.records).map(|()| it.state().core.track(pending))
+        });
+        let objection = story.own_entry(pending).objection.as_deref();
+        assert_eq!(objection, Some(&Objection::Cancelled(twin)));
+        story.world.switch_on(Who::Copy(0));
+        story.calm()?;
+        for job in [twin, pending] {
+            assert!(matches!(story.own_entry(job).verdict(), Some(Verdict::Conflict(..))));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_withdrawn_replacement_stands_beside_other_requests_for_the_same_work() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("reagent");
+        let first = story.cancel_in_queue(draft.clone())?;
+        let digest = story.world.checker.outcome_digest(first).expect("it has ended");
+        let drafts = [Replaces::First(first, digest), Replaces::Any(first, digest)]
+            .map(|it| Draft { replaces: Some(it), again: false, leave: false, ..draft.clone() });
+        story.world.switch_off(Who::Copy(0));
+        let mut jobs = Vec::new();
+        for draft in drafts.clone() {
+            let job = story.world.submit(0, vec![Draft { lifetime_ms: Some(1000), ..draft }])[0];
+            story.world.cancel(0, job);
+            story.world.run_for(WHILE)?;
+            jobs.push(job);
+        }
+        story.world.switch_on(Who::Copy(0));
+        story.calm()?;
+        for entry in jobs.iter().map(|job| story.own_entry(*job)) {
+            assert!(entry.is_withdrawn(), "{:?}", entry.verdict());
+        }
+        for (draft, job) in drafts.iter().zip(jobs) {
+            assert_eq!(story.world.submit(0, vec![draft.clone()]), [job], "a repeat would run");
+        }
+        let job = story.world.submit(0, vec![Draft { again: true, ..drafts[0].clone() }])[0];
+        story.calm()?;
+        assert!(story.world.checker.has_run(job));
         Ok(())
     }
 }
