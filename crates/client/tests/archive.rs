@@ -328,6 +328,25 @@ fn no_process_deletes_a_segment_that_another_has_claimed() {
 }
 
 #[test]
+fn a_claim_that_cannot_be_read_keeps_every_segment() {
+    let dir = tempdir().unwrap();
+    let [file, path] = ["reads", "spool"].map(|name| dir.path().join(name));
+    fs::write(&file, noise(1, 2 << 20)).unwrap();
+    let inputs = scan(&[("in", &file)]).unwrap();
+    let ids = pack_into(&inputs, &claim(&path)).unwrap().payload.blob_ids();
+    let (spool, list) = (Spool::new(RealFolder::at(&path)), path.join("other.ids"));
+    let survives = || {
+        spool.delete(&spool.set_aside(BTreeSet::from_iter(ids.clone())));
+        path.join(ids[0].to_string()).exists()
+    };
+    // Not even root can open a link to itself.
+    symlink(&list, &list).unwrap();
+    assert!(survives());
+    fs::remove_file(&list).unwrap();
+    assert!(!survives());
+}
+
+#[test]
 fn a_dead_claims_segments_are_spent_unless_it_was_copied_from_another_home() {
     let dir = tempdir().unwrap();
     let [file, path, copy] = ["reads", "spool", "copy"].map(|name| dir.path().join(name));

@@ -14,7 +14,7 @@ use sealrun_protocol::{
     blob::{Shape, runs},
     job::Blob,
 };
-use sealrun_storage::folder::{Access, Folder, OpenFile};
+use sealrun_storage::folder::{Access, Folder, OpenFile, unless_missing};
 use sealrun_transfer::piece_file::PieceFile;
 use std::{
     collections::BTreeSet,
@@ -89,7 +89,7 @@ impl Spool {
                 continue;
             }
             // One that a synchroniser has brought may belong to a request that is yet to arrive.
-            let (mark, ids) = self.read_list(&format!("{claim}{LIST}"));
+            let (mark, ids) = self.read_list(&format!("{claim}{LIST}")).unwrap_or_default();
             self.spent().extend(ids.into_iter().filter(|_| mark == self.mark()));
             let own = names.iter().filter(|it| it.split_once('.').is_some_and(|it| it.0 == claim));
             own.for_each(|name| _ = self.folder.remove(name));
@@ -99,21 +99,17 @@ impl Spool {
     /// Takes those that no claim has out of use, and returns the files for [`Self::delete`]. No saved
     /// request may need them, and the outbox must be held, so that none is saved meanwhile.
     pub fn set_aside(&self, mut ids: BTreeSet<BlobId>) -> Vec<String> {
-        let names = || self.folder.names().unwrap_or_default();
-        let claimed = |names: &[String]| {
-            let lists = names.iter().filter(|name| name.ends_with(LIST));
-            BTreeSet::from_iter(lists.flat_map(|name| self.read_list(name).1))
-        };
-        let mut gone = names();
-        claimed(&gone).iter().for_each(|id| _ = ids.remove(id));
+        // A claim that cannot be read may have any of them.
+        let Ok((mut gone, claimed)) = self.names_and_claimed() else { return Vec::new() };
+        ids.retain(|id| !claimed.contains(id));
         gone.retain(|name| name.ends_with(GONE));
         let random = Rng::system().u64();
         let aside = |id: BlobId| format!("{id}.{random:x}{GONE}");
         ids.retain(|&id| self.folder.rename(&id.to_string(), &aside(id)).is_ok());
         // A claim is written before its file is looked for. So whoever has found one is listed by now.
-        let late = claimed(&names());
+        let late = self.names_and_claimed();
         for id in ids {
-            if !late.contains(&id) {
+            if late.as_ref().is_ok_and(|(_, claimed)| !claimed.contains(&id)) {
                 gone.push(aside(id));
             } else if self.folder.rename(&aside(id), &id.to_string()).is_ok() {
                 let _ = self.folder.sync_names();
@@ -132,10 +128,19 @@ impl Spool {
         BlobId(*instance.0.first_chunk().expect("a digest is longer"))
     }
 
-    fn read_list(&self, name: &str) -> (BlobId, Vec<BlobId>) {
-        let bytes = self.folder.read(name).unwrap_or_default();
+    fn names_and_claimed(&self) -> io::Result<(Vec<String>, BTreeSet<BlobId>)> {
+        let (names, mut claimed) = (self.folder.names()?, BTreeSet::new());
+        for name in names.iter().filter(|name| name.ends_with(LIST)) {
+            claimed.extend(self.read_list(name)?.1);
+        }
+        Ok((names, claimed))
+    }
+
+    /// One that is gone is empty, since its claim has ended.
+    fn read_list(&self, name: &str) -> io::Result<(BlobId, Vec<BlobId>)> {
+        let bytes = unless_missing(self.folder.read(name))?.unwrap_or_default();
         let mut ids = bytes.as_chunks().0.iter().map(|id| BlobId(*id));
-        (ids.next().unwrap_or_default(), ids.collect())
+        Ok((ids.next().unwrap_or_default(), ids.collect()))
     }
 }
 
