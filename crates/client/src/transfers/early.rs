@@ -19,6 +19,7 @@ use sealrun_transfer::{
     stored::Stored,
 };
 use std::{
+    fs,
     ops::Range,
     path::Path,
     sync::{Arc, RwLock},
@@ -73,6 +74,9 @@ impl Early {
             if *is_over {
                 return Err(Error::Nowhere);
             }
+            // The hidden folder is private, and would make those above it so too.
+            let dir = this.folder.path().parent().expect("it is in a folder");
+            fs::create_dir_all(dir).at(dir)?;
             let mut bad = Vec::new();
             for (blob, mut own) in sequence.sort(batch) {
                 let Held { stored, all, .. } = &stock.0[blob];
