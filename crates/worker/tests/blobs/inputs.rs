@@ -119,7 +119,7 @@ async fn pieces_that_never_open_do_not_stay_on_the_mirrors() {
     let upload = upload(&mut world, &blob).await;
     assert_eq!(world.event().await, Lost(INPUTS));
     drop(upload);
-    are_dropped_only_as_strays(&mut world, &blob).await;
+    are_dropped_only_as_strays(&mut world, &blob, 1).await;
 }
 
 #[tokio::test]
@@ -131,15 +131,15 @@ async fn the_mirrors_keep_a_parked_upload_until_it_is_dropped_as_a_stray() {
     until(|| world.copy(None, &blob).exists()).await;
     drop(upload);
     world.store.call(Call::Park(blob.id));
-    are_dropped_only_as_strays(&mut world, &blob).await;
+    are_dropped_only_as_strays(&mut world, &blob, 2).await;
     assert!(world.copy(None, &blob).exists());
 }
 
-async fn are_dropped_only_as_strays(world: &mut World, blob: &Blob) {
+async fn are_dropped_only_as_strays(world: &mut World, blob: &Blob, copies: usize) {
     // By the end of another blob, the mirrors have had every order about the first.
     world.packed(8 * MIB).await;
     while world.event().await != Kept(RESULT) {}
-    assert!(!world.holders(blob).is_empty(), "they were dropped without a commit");
+    assert!(world.holders(blob).len() >= copies, "they were dropped without a commit");
     world.store.call(Call::DropStrays(vec![blob.id]));
     until(|| world.holders(blob).is_empty()).await;
 }

@@ -46,10 +46,9 @@ fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
 }
 
 fn is_forgotten(bench: &Bench, id: u8) -> bool {
-    bench
-        .effects
-        .iter()
-        .any(|effect| matches!(effect, Effect::Blobs(Call::Evict(it)) if *it == blob(id)))
+    bench.effects.iter().any(|effect| {
+        matches!(effect, Effect::Forget(it) | Effect::Blobs(Call::Evict(it)) if *it == blob(id))
+    })
 }
 
 fn reason(bench: &mut Bench, message: ClientMessage) -> String {
