@@ -21,6 +21,9 @@ name the second alone. The rows' intents and keys do both, since the home alread
 
 The pool learns of a reload up to 2 s late, and a child may wait on its member for longer. So the member checks the digest twice, and hands the child back.
 
+A sheet that was sent in those 2 s, or before the reload that `covers` asks for, was at first [pinned to a definition that nobody had](bugs/a-sheet-waits-for-a-definition-that-never-ran.md).
+So a pin under which nothing can have run is now dropped.
+
 An edited sheet has a new name, so its new rows can run another version than its old ones. So can a sheet on a named worker that is reloaded. `batch` says so in both cases.
 
 ## Votes

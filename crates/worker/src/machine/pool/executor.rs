@@ -16,7 +16,7 @@ use crate::{
     resources::Host,
 };
 use sealrun_protocol::{
-    Address, Amount, Identity, JobId, KeyProof, Rng, SessionId,
+    Address, Amount, Identity, JobId, KeyProof, Rng, RowName, SessionId,
     job::VerifiedRequest,
     message::{Stream, TaskInfo},
     pool::{Child, Order},
@@ -111,8 +111,11 @@ impl Executor {
         }
     }
 
-    pub fn note_end(&mut self, job: &JobId) {
-        self.tell(|it| it.forget(job));
+    pub fn note_end(&mut self, job: &JobId, sheet: Option<RowName>) {
+        if let Self::Members(pool) = self {
+            pool.dispatcher.forget(job);
+            sheet.inspect(|it| _ = pool.untried_pins.remove(it));
+        }
     }
 
     pub fn order(&mut self, member: Address, order: Order) {

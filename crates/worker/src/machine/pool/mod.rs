@@ -19,7 +19,7 @@ use crate::{
 };
 use lru::LruCache;
 use sealrun_protocol::{
-    Address, Hash, JobId, SessionId,
+    Address, Hash, JobId, RowName, SessionId,
     fleet::{Access, Kind, Membership, Roster},
     job::{Outcome, Reason, State, Verdict},
     message::{Stream, WorkerMessage},
@@ -28,7 +28,10 @@ use sealrun_protocol::{
 };
 use sealrun_runner::Tasks;
 use sealrun_storage::Disk;
-use std::{collections::VecDeque, num::NonZero};
+use std::{
+    collections::{HashSet, VecDeque},
+    num::NonZero,
+};
 
 /// Clients repeat their questions, so the oldest can be forgotten.
 const MAX_LOG_READS: usize = 1024;
@@ -46,17 +49,20 @@ pub struct Pool {
     /// The workers that the fleet has revoked, until none of them has a job.
     revoked: Vec<Address>,
     has_roster: bool,
+    /// The sheets that this process has pinned, until one of their jobs ends.
+    untried_pins: HashSet<RowName>,
 }
 
 impl Pool {
     fn new(dispatcher: Dispatcher) -> Self {
-        let (log_reads, revoked) = Default::default();
+        let (log_reads, revoked, untried_pins) = Default::default();
         Self {
             dispatcher,
             log_reads,
             passes: LruCache::new(MAX_PASSES),
             revoked,
             has_roster: false,
+            untried_pins,
         }
     }
 
@@ -305,6 +311,7 @@ impl<D: Disk> Worker<D> {
         }
         // The member's questions have taken the answers that the queue would wait for.
         self.reset_sources(job);
+        self.unpin_unused_sheet(job);
         self.requeue(start)
     }
 

@@ -3,7 +3,7 @@
 use crate::{
     machine::{Result, Worker, scheduler::Active},
     pool::Job,
-    state::{pools::Saved, record::Record},
+    state::{Subject, pools::Saved, record::Record},
 };
 use sealrun_protocol::{Hash, JobId};
 use sealrun_runner::Tasks;
@@ -29,9 +29,25 @@ impl<D: Disk> Worker<D> {
         let active = &self.scheduler[&job];
         let sheet = active.sheet.filter(|it| !self.state.pools.pins.contains_key(it));
         let usual = || self.dispatcher()?.catalogue().version(active.task(), None);
-        match sheet.and_then(|sheet| Some(Record::Pin(sheet, usual()?.definition.digest))) {
-            Some(pin) => self.record(pin),
-            None => Ok(()),
+        let pin = sheet.and_then(|sheet| Some((sheet, usual()?.definition.digest)));
+        let Some(((sheet, definition), pool)) = pin.zip(self.executor.pool_mut()) else {
+            return Ok(());
+        };
+        pool.untried_pins.insert(sheet);
+        self.record(Record::Pin(sheet, definition))
+    }
+
+    /// This job has come back. If all its sheet's jobs have, none has run, and the next one decides anew.
+    /// The members may have changed the task just before the first was placed.
+    pub(super) fn unpin_unused_sheet(&mut self, job: JobId) {
+        let Some((sheet, pool)) = self.scheduler[&job].sheet.zip(self.executor.pool_mut()) else {
+            return;
+        };
+        let mut placed = self.scheduler.jobs_under_way().filter(|it| it.sheet == Some(sheet));
+        if pool.untried_pins.contains(&sheet) && placed.nth(1).is_none() {
+            pool.untried_pins.remove(&sheet);
+            self.state.pools.pins.remove(&sheet);
+            self.state.homes.remove(&Subject::Pin(sheet));
         }
     }
 

@@ -47,6 +47,36 @@ fn a_member_hands_back_a_child_whose_task_it_has_changed() -> Told {
 }
 
 #[test]
+fn a_sheet_of_which_nothing_has_run_takes_the_new_definition() -> Told {
+    let mut pool = PoolStory::sure()?;
+    let earlier = pool.submit_row(1);
+    let old = pool.definition_of(earlier)?;
+    let first = pool.submit_row(2);
+    pool.await_placement()?;
+    MEMBERS.for_each(|member| pool.redefine(member, OLD, NEW));
+    for row in [first, pool.submit_row(2), pool.submit_row(2)] {
+        assert_ne!(pool.definition_of(row)?, old);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sheet_keeps_the_definition_of_a_job_that_its_pool_still_waits_for() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    let first = pool.submit_row(1);
+    pool.step_until(|pool| pool.has_run(first))?;
+    pool.world().switch_off(Who::Copy(FIRST));
+    pool.resume(SECOND);
+    pool.idle(20)?;
+    let second = pool.submit_row(1);
+    pool.step_until(|pool| pool.world().status(0).is_some_and(|it| it.running == 2))?;
+    [HOST, SECOND].into_iter().for_each(|member| pool.redefine(member, OLD, NEW));
+    pool.idle(60)?;
+    assert!(!pool.has_run(second));
+    Ok(())
+}
+
+#[test]
 fn members_that_are_off_have_no_vote() -> Told {
     let mut pool = PoolStory::sure()?;
     [FIRST, SECOND].into_iter().for_each(|it| pool.world().switch_off(Who::Copy(it)));
