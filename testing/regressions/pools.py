@@ -28,6 +28,16 @@ def await_members(rig, *names):
     until(lambda: answering() == set(names), f"the pool to count on {names}", 60)
 
 
+def queue_on_a_member(rig):
+    """Returns the ID of `cpu/A`, which waits on ws0 until `rig.let_end("direct")`."""
+    make_pool(rig, [1])
+    rig.cli("submit", "ws0", "spend", "tag=direct", "seconds=held", "--key", "direct")
+    until(rig.starts, "the member's own job", 60)
+    job = rig.job("submit", "cpu", "spend", "tag=A", "--key", "A")["job"]
+    until(lambda: rig.job("worker", "status", "--dir", "ws0")["queued"], "the member to queue it", 60)
+    return job
+
+
 def sweep(rig, seconds):
     rows = [f"cpu,spend,K{row},K{row},{length}" for row, length in enumerate(seconds)]
     return rig.sheet(["worker,task,key,tag,seconds", *rows])

@@ -38,6 +38,8 @@ const MAX_LOG_READS: usize = 1024;
 const MAX_PASSES: NonZero<usize> = NonZero::new(1024).unwrap();
 const MAY_HAVE_MOVED: &str =
     "the pool's journal has a gap, so it cannot tell whether another member ran the job";
+/// Begins the note of a cancel by a member's owner, the fleet's administrator or the job's user.
+const BY_A_PERSON: &str = "cancelled by ";
 const MEMBER_REVOKED: &str = "it was sent to a member that the fleet has since revoked";
 
 pub struct Pool {
@@ -296,6 +298,9 @@ impl<D: Disk> Worker<D> {
             // No other member would fare better.
             Verdict::Ended(Outcome { note, .. }) if note.starts_with(BLAMES_A_SOURCE) => {
                 return self.end(job, unstarted(State::Failed, &note));
+            }
+            Verdict::Ended(Outcome { note, .. }) if note.starts_with(BY_A_PERSON) => {
+                return self.end(job, unstarted(State::Cancelled, &format!("{member}: {note}")));
             }
             Verdict::Ended(Outcome { state: State::Failed, note, .. }) => Some(note),
             _ => None,

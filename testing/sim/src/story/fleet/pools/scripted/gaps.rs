@@ -6,7 +6,7 @@ use crate::{
     world::{SPARE, Stop, Who},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::{Identity, JobId};
+use sealrun_protocol::{Identity, JobId, job::State};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::Command;
 use std::time::Duration;
@@ -118,6 +118,17 @@ fn a_job_that_waits_on_a_member_is_suspended_with_its_identity() -> Told {
     pool.world().command(0, Command::Replacing(allow.into()));
     pool.idle(30)?;
     assert_eq!(pool.world().status(0).map(|it| it.suspended), Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_job_that_a_members_owner_cancels_does_not_move() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    let job = pool.queue_on_first(None)?;
+    // A child's ID begins as its job's does.
+    pool.world().command(FIRST, Command::Cancel { job: job.to_string()[..16].into() });
+    pool.resume(FIRST);
+    assert_eq!(pool.await_ending(job)?, (State::Cancelled, Some(false)));
     Ok(())
 }
 
