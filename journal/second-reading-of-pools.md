@@ -14,6 +14,7 @@ suspicions on the real programs. It found no second run and no lost result.
 
 These held when tried: a cancel for a frozen member while each of three hosts was killed in turn, a cancel for a member that was killed, a running job and an
 uncollected large result through the replacement of all three hosts, and a member that left its pool while the host restarted. The second of those is a race.
+In three sweeps of 120 rows, with members and the host killed, frozen, paused and stopped at random amid cancels, no row started twice or belied its outcome.
 
 ## The ledger's shortcut
 
