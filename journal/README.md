@@ -224,6 +224,9 @@ keeper is a shim.
 | [The tests that segments and pools changed](changed-tests-of-segments-and-pools.md) | What a second reader found weaker, and what was mended. |
 | [The promises in storms](promises-in-storms.md) | The outside check of pools, early output, cached inputs, replacements and sets of cancels. |
 | [The review of fleets](fleet-review.md) | What a second reading found in fleets, readers and defaults. |
+| [Bringing back the parked work](bringing-back-parked-work.md) | How pools, trees and sets were merged with two rounds of fixes, and what showed each skipped rule. |
+| [The review of trees and spools](review-of-trees-and-spools.md) | What a second reader found in the merged paths for results and inputs. |
+| [A second reading of pools](second-reading-of-pools.md) | What a second reader found in pools, pins and three hosts. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
 

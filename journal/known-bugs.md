@@ -9,6 +9,7 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 - Under load, a few `key_taken` and `ambiguous_job` errors came for keys with one kind of work, probably beside a pending cancel. Nothing was sent.
 - Under `rsync --inplace`, two loads on 0.5.0 each ran one job twice, of 1,111 and 807. Seven traced loads did not. The load's own retries may be the cause, and it was not tried again once workers remembered rows.
 - A keyless job whose `--out` failed under an earlier release ran again when it was repeated after the upgrade. The earlier `jobs` seems to have marked it as seen.
+- After a relay had hung for 1.2 s under a sweep, a colleague's instant job took 0.6 to 1.0 s at 5de1d134, and 0.1 to 0.2 s on 0.5.0. The spacing of late commits is a suspect.
 - Two small disks stayed at 1% while a large one reached 89%.
 - Blobs starved a mirror's thread in 4 of 17 floods.
 - One of 36 load generators hung on 0.4.0 after its jobs had ended.
@@ -24,6 +25,8 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 - After a grave gap, a pool no longer reviews its earlier children, so members keep their large results.
 - A member may end a keyed child just before it finds a gap that is not grave. If the pool first asks after the owner's word, the job moves.
 - A left `--queued` cancel that is parked for a coordinator may lose its reach.
+- A crash between the two renames of the spool's `set_aside` can lose a claimed segment, which a repeat mends. A cancel gives up a tree's segments even after a failed sync.
+- A process that stays open can send a request after its caller was told `withdrawn`, once that cancel no longer stands. If the cancelled twin is `unknown`, that may be wrong.
 - `--replace` is not refused under a coordinator of 0.5.0, which records no replacement.
 
 ## Not checked
