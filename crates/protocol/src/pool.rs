@@ -160,6 +160,15 @@ pub struct Offer {
     /// It can neither start nor give back a job that has a key.
     #[n(7)]
     pub holds_keys: bool,
+    /// How many jobs of each task have a slot, and are not this pool's.
+    #[n(8)]
+    pub others: BTreeMap<String, u32>,
+    /// The bytes of its disk that are free and not promised.
+    #[n(9)]
+    pub disk: u64,
+    /// Some of this pool's children that wait for room on that disk, and how much each needs.
+    #[n(10)]
+    pub cramped: Vec<(JobId, u64)>,
 }
 
 /// What a pool knows of a member's task.

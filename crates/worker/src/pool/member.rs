@@ -61,6 +61,7 @@ pub struct Held {
     pub task: String,
     pub has_key: bool,
     pub pin: Option<Hash>,
+    pub disk: u64,
     pub stage: Stage,
     pub recall: Option<Recall>,
     chosen_at: Duration,
@@ -118,10 +119,26 @@ impl Member {
 
     /// How many more jobs of the task could run at once.
     pub fn free_slots(&self, task: &str, tick: Duration) -> usize {
-        let in_all = self.slots(tick).saturating_sub(self.held.len());
+        let in_all = self.slots(tick).saturating_sub(self.jobs());
         in_all
-            .min(self.slots_for(task, tick).saturating_sub(self.held_of(task)))
+            .min(self.slots_for(task, tick).saturating_sub(self.jobs_of(task)))
             .min(self.fitting(task))
+    }
+
+    /// This pool's children, and the other jobs that have its slots.
+    pub fn jobs(&self) -> usize {
+        let others = self.offer.iter().flat_map(|it| it.others.values());
+        self.held.len() + others.map(|&it| it as usize).sum::<usize>()
+    }
+
+    /// The bytes that were free and not promised at its last offer.
+    pub fn disk(&self) -> u64 {
+        self.offer.as_ref().map_or(0, |it| it.disk)
+    }
+
+    /// The bytes of its disk for which this child waits.
+    pub fn disk_awaited_by(&self, id: &JobId) -> Option<u64> {
+        self.offer.as_ref()?.cramped.iter().find(|it| it.0 == *id).map(|it| it.1)
     }
 
     pub fn set_needs(&mut self, tasks: &[Definition]) {
@@ -165,28 +182,29 @@ impl Member {
         })
     }
 
-    /// Those that have waited there for longer than a move would take, and have no slot to expect.
+    /// Those that have waited there for longer than a move would take, and have no slot or room to expect.
     pub fn stuck(&self, tick: Duration) -> impl Iterator<Item = (&JobId, &Held)> {
-        self.held().filter(move |(_, it)| {
+        self.held().filter(move |(id, it)| {
             it.stage == Stage::Accepted
                 && it.recall.is_none()
                 && tick > it.sent_at + 2 * (BUSY_POLL_INTERVAL + self.delay)
-                && (self.held.len() > self.slots(tick)
-                    || self.held_by_task[&it.task] > self.slots_for(&it.task, tick)
+                && (self.jobs() > self.slots(tick)
+                    || self.jobs_of(&it.task) > self.slots_for(&it.task, tick)
+                    || self.disk_awaited_by(id).is_some()
                     || self.needs.contains_key(&it.task)
                         && !self.wanted().fits_in(self.ledger.total))
         })
     }
 
     pub fn hold(&mut self, child: Child, job: Job, tick: Duration) -> JobId {
-        let Job { user, task, has_key, pin, .. } = job;
+        let Job { user, task, has_key, pin, disk, .. } = job;
         let (id, stage, user, task) = (child.id(), Stage::Unsent, user.into(), task.to_owned());
         *self.held_by_task.entry(task.clone()).or_default() += 1;
         self.needs.get(&task).into_iter().for_each(|&size| self.ledger.add(size));
         let (chosen_at, sent_at) = (tick, tick);
         self.held.insert(
             id,
-            Held { child, user, task, has_key, pin, stage, recall: None, chosen_at, sent_at },
+            Held { child, user, task, has_key, pin, disk, stage, recall: None, chosen_at, sent_at },
         );
         id
     }
@@ -357,6 +375,11 @@ impl Member {
         self.held_by_task.get(task).copied().unwrap_or(0)
     }
 
+    fn jobs_of(&self, task: &str) -> usize {
+        let others = self.offer.as_ref().and_then(|it| it.others.get(task));
+        self.held_of(task) + others.map_or(0, |&it| it as usize)
+    }
+
     /// Beyond its slots, it takes what they get through until the next job can arrive.
     fn capacity(&self, task: &str, slots: usize) -> usize {
         let run_time = self.run_times.get(task);
@@ -366,6 +389,11 @@ impl Member {
 }
 
 impl Held {
+    pub fn job(&self) -> Job<'_> {
+        let Self { child, ref user, ref task, has_key, pin, disk, .. } = *self;
+        Job { id: child.job, user, task, has_key, pin, disk }
+    }
+
     fn order_to_end(&self) -> Option<Order> {
         match self.recall? {
             Recall::HandBack => {

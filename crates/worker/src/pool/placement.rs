@@ -22,6 +22,8 @@ pub struct Job<'a> {
     pub has_key: bool,
     /// The definition under which its sheet began.
     pub pin: Option<Hash>,
+    /// The bytes that its own inputs take on a member.
+    pub disk: u64,
 }
 
 /// Why a job stays in the pool's queue. Its text completes "waiting for …".
@@ -51,6 +53,8 @@ pub struct Leanings {
     /// It has the job's largest source.
     preferred: Option<Address>,
     pub refusers: Vec<Address>,
+    /// The most bytes for which it has waited on a member's disk.
+    disk: u64,
     hand_backs: u32,
     /// Each is passed over until then, so that no job goes to and fro.
     shunned: BTreeMap<Address, Duration>,
@@ -60,6 +64,8 @@ pub struct Leanings {
 struct Choice<'a> {
     job: Job<'a>,
     leanings: Option<&'a Leanings>,
+    /// See [`Dispatcher::least_disk`].
+    least_disk: u64,
     address: Address,
     member: &'a Member,
     tick: Duration,
@@ -70,23 +76,25 @@ impl Choice<'_> {
         let shunned_until = self.leanings.and_then(|it| it.shunned.get(&self.address));
         self.member.takes(self.job)
             && self.member.has_room(self.job.task, self.tick)
+            && self.member.disk() >= self.least_disk
             && shunned_until <= Some(&self.tick)
     }
 
     fn load(&self) -> f64 {
-        let Self { job, leanings, address, member, tick } = *self;
+        let Self { job, leanings, address, member, tick, .. } = *self;
         let is_preferred = leanings.is_some_and(|it| it.preferred == Some(address));
         match is_preferred && member.free_slots(job.task, tick) > 0 {
             true => 0.0,
-            false => (member.held().len() as f64 + 0.5) / member.slots(tick) as f64,
+            false => (member.jobs() as f64 + 0.5) / member.slots(tick) as f64,
         }
     }
 }
 
 impl Dispatcher {
-    /// The least busy of the members that have room.
+    /// The least busy of the members that have room. One whose slots are taken by other work goes last,
+    /// but is not left out: only in its queue does the job get a turn among that work.
     pub fn choose(&self, job: Job, tick: Duration) -> Result<Address, Unplaced> {
-        let leanings = self.leanings.get(&job.id);
+        let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
         let (mut why, mut best) = (Unplaced::NoMember, None::<(f64, Address)>);
         for (address, member) in self.candidates(job) {
             if member.slots_for(job.task, tick) > 0 && member.takes(job) {
@@ -94,7 +102,7 @@ impl Dispatcher {
             } else if why == Unplaced::NoMember {
                 why = Unplaced::AllAway;
             }
-            let option = Choice { job, leanings, address, member, tick };
+            let option = Choice { job, leanings, least_disk, address, member, tick };
             let load = option.load();
             if best.is_none_or(|(least, _)| load < least) && option.is_open() {
                 best = Some((load, address));
@@ -108,12 +116,11 @@ impl Dispatcher {
         best.map(|it| it.1).ok_or(why)
     }
 
-    /// For a job that has needs. One that would wait there for the member's other work goes last, but
-    /// is not left out: only in its queue does the job get a turn among that work.
+    /// For a job that has needs. One where it would wait for other work goes last, as in [`Self::choose`].
     pub fn hosts(&self, job: Job, tick: Duration) -> Vec<Host<'_>> {
-        let leanings = self.leanings.get(&job.id);
+        let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
         let open = self.candidates(job).filter_map(|(address, member)| {
-            let option = Choice { job, leanings, address, member, tick };
+            let option = Choice { job, leanings, least_disk, address, member, tick };
             let load = if member.fitting(job.task) > 0 { option.load() } else { f64::MAX };
             let (ledger, needs) = (&member.ledger, member.needs_of(job.task));
             option.is_open().then_some(Host { address, ledger, needs, load })
@@ -163,24 +170,33 @@ impl Dispatcher {
     pub(super) fn rebalance(&mut self, from: Address, epoch: Epoch, tick: Duration) {
         let (member, mut recalled) = (&self.members[&from], Vec::new());
         for (id, held) in member.stuck(tick).filter(|(id, _)| member.can_give_back(id, epoch)) {
-            let job = Job {
-                id: held.child.job,
-                user: &held.user,
-                task: &held.task,
-                has_key: held.has_key,
-                pin: held.pin,
-            };
-            let is_closed = member.slots_for(job.task, tick) == 0;
+            let (job, awaited) = (held.job(), member.disk_awaited_by(id));
+            let is_closed = member.slots_for(job.task, tick) == 0 || awaited.is_some();
+            let disk = awaited.unwrap_or_else(|| self.least_disk(job, tick));
             let slots = if is_closed { Member::slots_for } else { Member::free_slots };
-            let others = self.candidates(job).filter(|(_, it)| it.takes(job));
+            let others = self.candidates(job).filter(|(at, it)| *at != from && it.takes(job));
+            let others = others.filter(|(_, it)| it.disk() >= disk);
             let others = others.map(|(_, it)| slots(it, job.task, tick));
             if others.sum::<usize>() <= recalled.len() {
                 continue;
             }
-            recalled.push(*id);
+            recalled.push((*id, job.id, awaited));
         }
         let member = self.members.get_mut(&from).expect("it was just read");
-        recalled.iter().for_each(|id| member.recall(id, Recall::HandBack));
+        for (id, job, awaited) in recalled {
+            member.recall(&id, Recall::HandBack);
+            let disk = &mut self.leanings.entry(job).or_default().disk;
+            *disk = awaited.unwrap_or(0).max(*disk);
+        }
+    }
+
+    /// The disk that a member must have free to get the job. That is none unless a member that is on has
+    /// enough, so a job that fits nowhere waits on one, which says what it lacks.
+    fn least_disk(&self, job: Job, tick: Duration) -> u64 {
+        let disk = self.leanings.get(&job.id).map_or(0, |it| it.disk).max(job.disk);
+        let has_it =
+            |it: &Member| it.disk() >= disk && it.takes(job) && it.slots_for(job.task, tick) > 0;
+        if disk > 0 && self.candidates(job).any(|(_, it)| has_it(it)) { disk } else { 0 }
     }
 
     /// Whether they are on or not. Each judges the user's grant again.

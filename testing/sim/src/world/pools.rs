@@ -69,13 +69,19 @@ impl World {
     /// Whoever has the pool's key gives a member this order, and hears no answer.
     #[cfg(test)]
     pub fn forge_order(&mut self, copy: usize, order: sealrun_protocol::pool::Order) {
+        self.order_as(&self.worker.clone(), copy, order);
+    }
+
+    /// Likewise, for any pool.
+    #[cfg(test)]
+    pub fn order_as(&mut self, pool: &Identity, copy: usize, order: sealrun_protocol::pool::Order) {
         use sealrun_protocol::{
             message::ClientMessage,
             route::{Delivery, LinkEvent, Route},
             session::{DataDigest, Initiator},
         };
         let (member, mut rng) = (self.identity_of(Who::Copy(copy)), self.dice.rng());
-        let mut session = Initiator::new(&self.worker, member.public(), &mut rng).expect("sound");
+        let mut session = Initiator::new(pool, member.public(), &mut rng).expect("sound");
         let messages = vec![ClientMessage::Pool(order.into())];
         let head = session.seal(&messages, DataDigest::NONE, &mut rng);
         let from = Route::Back { node: u64::MAX - 7, connection: 0 };

@@ -21,6 +21,7 @@ use std::{collections::BTreeMap, ops::Bound, time::Duration};
 /// A stop does not wait for a pool that has been silent for so long.
 const POOL_SILENCE: Duration = Duration::from_secs(6);
 const CHILDREN_PER_REVIEW: usize = 512;
+const CRAMPED_PER_OFFER: usize = 64;
 /// The pool puts its own reason in place of this.
 pub const CANCELLED: &str = "cancelled in its pool";
 pub const HANDED_BACK: &str = "handed back to its pool";
@@ -137,7 +138,8 @@ impl<D: Disk> Worker<D> {
     pub(super) fn announce_stop(&mut self) {
         let polled = self.parents.all.iter().filter_map(|(pool, it)| Some((*pool, it.polled?)));
         for (pool, (session, number, _)) in Vec::from_iter(polled) {
-            self.report(session, Report::Offer(self.offer(pool, number), None));
+            let offer = self.offer(pool, number);
+            self.report(session, Report::Offer(offer, None));
         }
     }
 
@@ -176,7 +178,8 @@ impl<D: Disk> Worker<D> {
         let all = || self.config.tasks.definitions(self.scheduler.stock.ledger().total);
         let digest = *self.parents.tasks.get_or_insert_with(|| Definition::digest_of(&all()));
         let tasks = (poll.tasks != Some(digest)).then(all);
-        self.report(session, Report::Offer(self.offer(user, poll.number), tasks));
+        let offer = self.offer(user, poll.number);
+        self.report(session, Report::Offer(offer, tasks));
         if let Some(kept) =
             poll.review.map(|it| self.kept_for(user, it)).filter(|it| !it.is_empty())
         {
@@ -184,7 +187,8 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    fn offer(&self, pool: Address, number: u64) -> Offer {
+    fn offer(&mut self, pool: Address, number: u64) -> Offer {
+        let disk = self.room_left().disk;
         let gate = self.gate();
         let is_open = self.mode == Mode::Open
             && gate.of_worker().is_none()
@@ -193,8 +197,13 @@ impl<D: Disk> Worker<D> {
         let limits = self.config.tasks.iter().filter_map(|(name, task)| {
             Some((name.into(), gate.of_task(name).map(|_| 0).or(task.slots)?))
         });
-        let shares = self.scheduler.stock.shares().iter();
-        let others = shares.filter(|(job, _)| !self.state.pools.is_child_of(pool, job));
+        let is_its = |job: &JobId| self.state.pools.is_child_of(pool, job);
+        let shares = self.scheduler.stock.shares().iter().filter(|(job, _)| !is_its(job));
+        let mut others = BTreeMap::new();
+        for (_, active) in self.scheduler.started_jobs().filter(|(job, _)| !is_its(job)) {
+            *others.entry(active.task().into()).or_default() += 1;
+        }
+        let cramped = self.sources.cramped().filter(|(job, _)| is_its(job));
         Offer {
             number,
             epoch: self.journal.epoch(),
@@ -202,8 +211,11 @@ impl<D: Disk> Worker<D> {
             slots: if is_open { self.scheduler.slots() as u32 } else { 0 },
             limits: limits.collect(),
             is_stopping: self.mode == Mode::Stopping,
-            taken: others.map(|(_, share)| share.amount).reduce(Amount::plus),
+            taken: shares.map(|(_, share)| share.amount).reduce(Amount::plus),
             holds_keys: self.holds_keys(),
+            others,
+            disk,
+            cramped: cramped.take(CRAMPED_PER_OFFER).collect(),
         }
     }
 

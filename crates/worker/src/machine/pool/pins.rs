@@ -1,7 +1,7 @@
 //! A sheet's jobs run one definition of their task, although the members may be updated meanwhile.
 
 use crate::{
-    machine::{Result, Worker, scheduler::Active},
+    machine::{Result, Worker, scheduler::Active, waiting::unpacked},
     pool::Job,
     state::{Subject, pools::Saved, record::Record},
 };
@@ -16,6 +16,8 @@ pub fn to_place<'a>(id: JobId, active: &'a Active, saved: &Saved) -> Job<'a> {
         task: active.task(),
         has_key: active.has_key(),
         pin: pin_of(active, saved),
+        // A member keeps the sealed inputs beside the files.
+        disk: unpacked(active).disk.saturating_mul(2),
     }
 }
 

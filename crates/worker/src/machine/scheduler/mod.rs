@@ -90,7 +90,12 @@ impl Scheduler {
     }
 
     pub fn launched_jobs(&self) -> impl Iterator<Item = (JobId, &Active)> {
-        self.started.keys().map(|job| (*job, &self.jobs[job])).filter(|it| it.1.is_launched())
+        self.started_jobs().filter(|it| it.1.is_launched())
+    }
+
+    /// Those that have a slot, or were started ahead of one.
+    pub fn started_jobs(&self) -> impl Iterator<Item = (JobId, &Active)> {
+        self.started.keys().map(|job| (*job, &self.jobs[job]))
     }
 
     pub fn get(&self, job: &JobId) -> Option<&Active> {

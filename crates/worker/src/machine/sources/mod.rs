@@ -174,6 +174,15 @@ impl Sources {
         self.stuck.values().next()
     }
 
+    /// The jobs whose files do not fit on the disk, and the bytes that each needs.
+    pub fn cramped(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.stuck.iter().filter_map(|(&job, why)| match why {
+            Obstacle::Room(shortfall) => Some((job, shortfall.needed)),
+            Obstacle::DiskTooSmall(bytes) => Some((job, bytes.as_u64())),
+            _ => None,
+        })
+    }
+
     pub fn obstacle_of(&self, job: &JobId) -> Option<Obstacle> {
         let unended = self.wanted(job).position(|it| !it.has_succeeded());
         let index = unended.or_else(|| self.wanted(job).position(|it| !it.is_ready()))?;

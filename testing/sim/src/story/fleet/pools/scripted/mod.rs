@@ -3,6 +3,7 @@
 mod gaps;
 mod moves;
 mod orders;
+mod placement;
 mod results;
 mod turns;
 mod versions;

@@ -3,7 +3,7 @@
 use super::{FIRST, HOST, PoolStory, Told};
 use crate::{story::grants::GUEST, world::Who};
 use sealrun_protocol::{
-    Label,
+    Address, Label,
     job::{Action, Request},
     pool::{Child, Order, Parent, Work},
     signed::Signed,
@@ -84,11 +84,22 @@ fn a_former_member_takes_no_child() -> Told {
 impl PoolStory {
     /// For a request that this client's user has signed, and the pool has never seen.
     fn forge(&mut self, client: usize, task: &str) -> Told<(Child, Work)> {
+        let pool = self.world().worker.address();
+        self.forge_for(pool, client, task)
+    }
+
+    pub(super) fn forge_for(
+        &mut self,
+        pool: Address,
+        client: usize,
+        task: &str,
+    ) -> Told<(Child, Work)> {
         self.idle(1)?;
         let world = self.world();
         let (user, model) = (world.clients[client].user.clone(), &world.clients[0].requests[0]);
         let request = Request {
             user: user.address(),
+            worker: pool,
             nonce: world.dice.rng().bytes(),
             action: Action::Run(task.into()),
             key: Some(world.dice.u64().to_string()),
