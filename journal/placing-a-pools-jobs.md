@@ -27,6 +27,11 @@ Only the chosen ones were built, and none was timed.
 The estimate is an average of past runs, which stands still while a slow job runs. So it no longer counts once no run has ended on that member for a second, plus twice its delay.
 A sweep by one user at one priority is never recalled for this, since its order would not change. With two users, a member whose jobs take over a second can lose the one job that it held ahead, and so idle for one delay.
 
+The first version gave a member one row ahead again as soon as a slow row had ended. Another user's job got that place, was asked back, and so lost its turn, round after round:
+13 rows passed it in the story, which allows 2. So a member whose surplus was asked back now gets nothing ahead until a run ends there promptly.
+
+The stories pass even if a stall does not end the estimate, probably because that wavers enough to leave some surplus by chance. So only a unit test holds that rule.
+
 ## What is left
 - A job of any priority that waits behind a member's other work moves only when another member has a free slot. In a long sweep that is at its end.
 - Members keep a job's inputs only while an unfinished job there has the very same inputs. They borrow them as one file, named by all of the inputs together, so

@@ -24,7 +24,7 @@ One run on a busy machine: 600 jobs with heavy-tailed durations, on five members
 
 ## What is left
 - A pool stays on its host when the coordinator moves. [Three hosts](three-coordinators.md) can share it.
-- A member does not cache inputs between jobs.
+- A member does not cache inputs between jobs. [Placing a pool's jobs](placing-a-pools-jobs.md) says what that would take.
 - `sealrun workers` shows no load, and the outside check has no pools.
 
 [The first simulation](bugs/pools-first-simulation.md) found four faults.

@@ -4,7 +4,7 @@ use super::{Event, Job, line::Line};
 use crate::{machine::moving_average, resources::Ledger};
 use sealrun_protocol::{
     Amount, Epoch, Hash, JobId, backoff, codec, compat,
-    job::{Statement, Verdict},
+    job::{Priority, Statement, Verdict},
     message::{ClientMessage, Progress, WorkerMessage},
     pool::{Child, Definition, Offer, Order, Poll},
     signed::Signed,
@@ -47,6 +47,11 @@ pub struct Member {
     /// As moving averages: each task's runs, and from choosing this member to its receipt.
     run_times: BTreeMap<String, Duration>,
     delay: Duration,
+    /// When a run last ended there, or a child was given a free slot.
+    moved_at: Duration,
+    /// Its surplus was asked back, and no run has ended promptly since. It gets none ahead meanwhile, or
+    /// the same job could lose its turn by being asked back again and again.
+    is_slow: bool,
     polls: u64,
     polled_at: Option<Duration>,
     /// When the first of the unanswered polls left, and how many there are.
@@ -59,6 +64,7 @@ pub struct Held {
     pub child: Child,
     pub user: String,
     pub task: String,
+    pub priority: Priority,
     pub has_key: bool,
     pub pin: Option<Hash>,
     pub disk: u64,
@@ -164,10 +170,35 @@ impl Member {
     /// Each child counts by its own task, or short ones that are held ahead would shut out all others.
     pub fn has_room(&self, task: &str, tick: Duration) -> bool {
         let slots = self.slots(tick);
-        let part =
-            |(task, &count): (&String, &usize)| count as f64 / self.capacity(task, slots) as f64;
-        self.held_of(task) < self.capacity(task, self.slots_for(task, tick))
+        let part = |(task, &count): (&String, &usize)| {
+            count as f64 / self.capacity(task, slots, tick) as f64
+        };
+        self.held_of(task) < self.capacity(task, self.slots_for(task, tick), tick)
             && self.held_by_task.iter().filter(|it| *it.1 > 0).map(part).sum::<f64>() < FULL
+    }
+
+    /// The waiting children for which it would have no room now, since its jobs have become slower.
+    pub fn surplus(&self, tick: Duration) -> Vec<JobId> {
+        let slots = self.slots(tick);
+        if slots == 0 || !self.held.values().any(|it| self.has_waited(it, tick)) {
+            return Vec::new();
+        }
+        let mut all = Vec::from_iter(self.held().filter(|it| it.1.recall.is_none()));
+        all.sort_by_key(|(_, it)| (it.stage != Stage::Running, it.priority, it.chosen_at));
+        let (mut filled, mut kept, mut surplus) = (0.0, BTreeMap::new(), Vec::new());
+        for (&id, held) in all {
+            let task = &*held.task;
+            // Those of a task that it has paused move only if another member can take them.
+            let most = self.capacity(task, self.slots_for(task, tick), tick);
+            let of_task = kept.entry(task).or_insert(0);
+            if most > 0 && (filled >= FULL || *of_task >= most) && self.has_waited(held, tick) {
+                surplus.push(id);
+            } else {
+                *of_task += 1;
+                filled += 1.0 / self.capacity(task, slots, tick) as f64;
+            }
+        }
+        surplus
     }
 
     pub fn takes(&self, job: Job) -> bool {
@@ -185,9 +216,7 @@ impl Member {
     /// Those that have waited there for longer than a move would take, and have no slot or room to expect.
     pub fn stuck(&self, tick: Duration) -> impl Iterator<Item = (&JobId, &Held)> {
         self.held().filter(move |(id, it)| {
-            it.stage == Stage::Accepted
-                && it.recall.is_none()
-                && tick > it.sent_at + 2 * (BUSY_POLL_INTERVAL + self.delay)
+            self.has_waited(it, tick)
                 && (self.jobs() > self.slots(tick)
                     || self.jobs_of(&it.task) > self.slots_for(&it.task, tick)
                     || self.disk_awaited_by(id).is_some()
@@ -197,14 +226,29 @@ impl Member {
     }
 
     pub fn hold(&mut self, child: Child, job: Job, tick: Duration) -> JobId {
-        let Job { user, task, has_key, pin, disk, .. } = job;
+        if self.held.len() < self.slots(tick) {
+            self.moved_at = tick;
+        }
+        let Job { user, task, priority, has_key, pin, disk, .. } = job;
         let (id, stage, user, task) = (child.id(), Stage::Unsent, user.into(), task.to_owned());
         *self.held_by_task.entry(task.clone()).or_default() += 1;
         self.needs.get(&task).into_iter().for_each(|&size| self.ledger.add(size));
         let (chosen_at, sent_at) = (tick, tick);
         self.held.insert(
             id,
-            Held { child, user, task, has_key, pin, disk, stage, recall: None, chosen_at, sent_at },
+            Held {
+                child,
+                user,
+                task,
+                priority,
+                has_key,
+                pin,
+                disk,
+                stage,
+                recall: None,
+                chosen_at,
+                sent_at,
+            },
         );
         id
     }
@@ -226,6 +270,11 @@ impl Member {
         held.recall = held.recall.max(Some(recall));
         let order = held.order_to_end();
         order.into_iter().for_each(|it| self.order(it));
+    }
+
+    pub fn recall_surplus(&mut self, surplus: &[JobId]) {
+        self.is_slow = true;
+        surplus.iter().for_each(|id| self.recall(id, Recall::HandBack));
     }
 
     /// It is dropped while the member's keys are unknown.
@@ -328,6 +377,7 @@ impl Member {
         is_vouched: bool,
         tick: Duration,
     ) -> Option<Event> {
+        let was_flowing = self.is_flowing(tick);
         let statement = Statement::verify(signed, &mut self.line.as_mut()?.verifier).ok()?;
         let held = self.held.get_mut(&statement.job).filter(|it| it.stage > Stage::Unsent)?;
         match &statement.verdict {
@@ -349,6 +399,7 @@ impl Member {
                     Duration::from_millis(ran.exited_ms.saturating_sub(ran.started_ms).max(1));
                 let average = self.run_times.entry(held.task.clone()).or_default();
                 *average = moving_average(*average, took, 16);
+                (self.is_slow, self.moved_at) = (self.is_slow && !was_flowing, tick);
             }
             _ => {}
         }
@@ -371,6 +422,16 @@ impl Member {
         Some(Event::Waiting(self.held.get(id)?.child.job, why.into()))
     }
 
+    fn has_waited(&self, held: &Held, tick: Duration) -> bool {
+        held.stage == Stage::Accepted
+            && held.recall.is_none()
+            && tick > held.sent_at + 2 * (BUSY_POLL_INTERVAL + self.delay)
+    }
+
+    fn is_flowing(&self, tick: Duration) -> bool {
+        tick <= self.moved_at + PATIENCE + 2 * self.delay
+    }
+
     fn held_of(&self, task: &str) -> usize {
         self.held_by_task.get(task).copied().unwrap_or(0)
     }
@@ -380,9 +441,10 @@ impl Member {
         self.held_of(task) + others.map_or(0, |&it| it as usize)
     }
 
-    /// Beyond its slots, it takes what they get through until the next job can arrive.
-    fn capacity(&self, task: &str, slots: usize) -> usize {
-        let run_time = self.run_times.get(task);
+    /// Beyond its slots, it takes what they get through until the next job can arrive. While no run ends,
+    /// the earlier runs say nothing of that.
+    fn capacity(&self, task: &str, slots: usize, tick: Duration) -> usize {
+        let run_time = self.run_times.get(task).filter(|_| self.is_flowing(tick) && !self.is_slow);
         let rounds = run_time.map_or(0.0, |it| self.delay.div_duration_f64(*it));
         slots + ahead(slots as f64 * rounds)
     }
@@ -390,8 +452,8 @@ impl Member {
 
 impl Held {
     pub fn job(&self) -> Job<'_> {
-        let Self { child, ref user, ref task, has_key, pin, disk, .. } = *self;
-        Job { id: child.job, user, task, has_key, pin, disk }
+        let Self { child, ref user, ref task, priority, has_key, pin, disk, .. } = *self;
+        Job { id: child.job, user, task, priority, has_key, pin, disk }
     }
 
     fn order_to_end(&self) -> Option<Order> {
@@ -423,4 +485,11 @@ fn ahead(expected: f64) -> usize {
 fn a_single_slot_has_its_next_short_job_and_no_long_job_is_held_ahead() {
     let held = |slots: f64, seconds: f64| ahead(slots * 0.2 / seconds);
     assert_eq!([held(1.0, 1.0), held(16.0, 600.0), held(16.0, 0.001)], [1, 0, MAX_AHEAD]);
+}
+
+#[test]
+fn quick_runs_count_only_until_a_member_stalls() {
+    let run_times = [("row".into(), Duration::from_millis(10))].into();
+    let member = Member { run_times, delay: Duration::from_millis(40), ..Member::default() };
+    assert_eq!([1, 2].map(|it| member.capacity("row", 1, Duration::from_secs(it))), [9, 1]);
 }

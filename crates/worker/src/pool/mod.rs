@@ -303,12 +303,21 @@ impl Dispatcher {
         }
     }
 
-    pub fn handle_timeout(&mut self, epoch: Epoch, tick: Duration) -> Vec<LinkCommand> {
+    /// `fronts` gives the first jobs in the pool's queue, of each user and task.
+    pub fn handle_timeout<'a>(
+        &mut self,
+        epoch: Epoch,
+        fronts: impl Fn() -> Vec<Job<'a>>,
+        tick: Duration,
+    ) -> Vec<LinkCommand> {
         let all = self.members.iter_mut();
         let polled =
             all.filter_map(|(at, it)| it.poll(epoch, &mut self.events, tick).then_some(*at));
         let mut polled = Vec::from_iter(polled);
-        polled.iter().for_each(|&address| self.rebalance(address, epoch, tick));
+        for &address in &polled {
+            self.rebalance(address, epoch, tick);
+            self.recall_surplus(address, epoch, &fronts, tick);
+        }
         polled.retain(|address| self.members[address].line.is_none());
         polled.into_iter().map(LinkCommand::Lookup).collect()
     }

@@ -3,10 +3,10 @@
 use super::{
     Dispatcher,
     catalogue::Version,
-    member::{Member, Recall},
+    member::{Held, Member, Recall, Stage},
 };
 use crate::resources::Host;
-use sealrun_protocol::{Address, Amount, Epoch, Hash, JobId, backoff, fleet::Grant};
+use sealrun_protocol::{Address, Amount, Epoch, Hash, JobId, backoff, fleet::Grant, job::Priority};
 use std::{collections::BTreeMap, time::Duration};
 
 const MEMBERS_NAMED: usize = 4;
@@ -19,6 +19,7 @@ pub struct Job<'a> {
     pub id: JobId,
     pub user: &'a str,
     pub task: &'a str,
+    pub priority: Priority,
     pub has_key: bool,
     /// The definition under which its sheet began.
     pub pin: Option<Hash>,
@@ -187,6 +188,27 @@ impl Dispatcher {
             member.recall(&id, Recall::HandBack);
             let disk = &mut self.leanings.entry(job).or_default().disk;
             *disk = awaited.unwrap_or(0).max(*disk);
+        }
+    }
+
+    /// Asks for the children back that a member holds too far ahead, so that the pool's queue orders them
+    /// again. While all that waits is one user's, and of one priority, that would gain nothing.
+    pub(super) fn recall_surplus<'a>(
+        &mut self,
+        from: Address,
+        epoch: Epoch,
+        fronts: impl Fn() -> Vec<Job<'a>>,
+        tick: Duration,
+    ) {
+        let member = &self.members[&from];
+        let mut surplus = member.surplus(tick);
+        surplus.retain(|child| member.can_give_back(child, epoch));
+        let Some(first) = surplus.first().and_then(|id| member.child(id)) else { return };
+        let differs = |job: Job| job.user != first.user || job.priority != first.priority;
+        let held = self.members.values().flat_map(Member::held).map(|it| it.1);
+        let waiting = held.filter(|it| it.stage != Stage::Running).map(Held::job);
+        if fronts().into_iter().chain(waiting).any(differs) {
+            self.members.get_mut(&from).expect("it was just read").recall_surplus(&surplus);
         }
     }
 

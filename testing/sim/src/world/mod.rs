@@ -104,6 +104,8 @@ pub struct World {
     pub has_needs: bool,
     /// Outcomes say how long their jobs ran, so a pool gives its members short jobs ahead.
     pub times_runs: bool,
+    /// The task `quick` takes this much longer than usual.
+    pub slowdown: Duration,
     /// How many tasks print so much that three of them fill a message.
     pub large_outputs_percent: usize,
     pub large_output_bytes: usize,
@@ -239,6 +241,7 @@ impl World {
             loses_calls_to_self: false,
             has_needs: false,
             times_runs: false,
+            slowdown: Duration::ZERO,
             large_outputs_percent: 2,
             large_output_bytes: 80_000,
             tampering_percent: 4,

@@ -143,8 +143,10 @@ impl<D: Disk> Worker<D> {
     /// Takes in what the members have said.
     pub(super) fn advance_pool(&mut self) -> Result {
         let (epoch, tick) = (self.journal.epoch(), self.now.tick);
-        let Some(dispatcher) = self.dispatcher_mut() else { return Ok(()) };
-        let lookups = dispatcher.handle_timeout(epoch, tick);
+        let Some(Pool { dispatcher, .. }) = self.executor.pool_mut() else { return Ok(()) };
+        let (scheduler, saved) = (&self.scheduler, &self.state.pools);
+        let fronts = || scheduler.fronts(None).map(|it| to_place(it, &scheduler[&it], saved));
+        let lookups = dispatcher.handle_timeout(epoch, || fronts().collect(), tick);
         if dispatcher.count_votes(tick) {
             self.config.tasks = Tasks::elsewhere(dispatcher.catalogue().definitions());
         }

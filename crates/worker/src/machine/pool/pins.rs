@@ -14,6 +14,7 @@ pub fn to_place<'a>(id: JobId, active: &'a Active, saved: &Saved) -> Job<'a> {
         id,
         user: active.user(),
         task: active.task(),
+        priority: active.priority(),
         has_key: active.has_key(),
         pin: pin_of(active, saved),
         // A member keeps the sealed inputs beside the files.

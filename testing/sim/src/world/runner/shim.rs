@@ -321,7 +321,7 @@ impl World {
             return self.end_task(id);
         }
         let time = match self.task_name(id) {
-            Some("quick") => self.dice.millis(1, 15),
+            Some("quick") => self.dice.millis(1, 15) + self.slowdown,
             Some("marathon") => Duration::from_secs(8 * 24 * 3600),
             _ => self.dice.millis(5, 1500),
         };

@@ -102,7 +102,7 @@ impl PoolStory {
         Ok(())
     }
 
-    fn queued_on(&mut self, member: usize) -> usize {
+    pub(super) fn queued_on(&mut self, member: usize) -> usize {
         self.world().status(member).expect("it runs").queued
     }
 }
