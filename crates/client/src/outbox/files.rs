@@ -7,7 +7,7 @@
 
 use super::{
     HEADER_BYTES,
-    name::{Content, Name},
+    name::{Content, Name, Writer},
     segment,
 };
 use crate::{Result, error::At};
@@ -47,6 +47,12 @@ impl Files {
     pub fn segments(&self) -> Result<Vec<Name>> {
         self.refresh().at(self.path())?;
         Ok(self.listing().files.keys().cloned().collect())
+    }
+
+    /// The folder's stamp and the writer's newest segment, as they were last listed.
+    pub fn last_listed(&self, writer: Writer) -> (Option<SystemTime>, Option<Name>) {
+        let listing = self.listing();
+        (listing.stamp, listing.files.keys().rfind(|name| name.is_by(writer)).cloned())
     }
 
     /// As it was last listed.
