@@ -119,6 +119,16 @@ pub fn stamp(dir: &Path) -> io::Result<Option<SystemTime>> {
     Ok(Some(SystemTime::UNIX_EPOCH + since_epoch).filter(|changed| *changed + tick < now))
 }
 
+/// The time since Linux booted, with any sleep. It is what `/proc/uptime` shows, with no system call.
+pub fn uptime() -> Option<Duration> {
+    cfg_select! {
+        target_os = "linux" => {
+            rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().ok()
+        }
+        _ => None,
+    }
+}
+
 /// Opens what is locked in order to hold a folder.
 pub fn dir_lock_file(dir: &Path) -> io::Result<File> {
     File::open(dir)

@@ -119,6 +119,11 @@ pub fn stamp(_: &Path) -> io::Result<Option<std::time::SystemTime>> {
     Ok(None)
 }
 
+/// Only Linux names its boots, so nothing here could use it.
+pub fn uptime() -> Option<std::time::Duration> {
+    None
+}
+
 /// A folder has no bytes to lock.
 pub fn dir_lock_file(dir: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).open(dir.join("lock"))
