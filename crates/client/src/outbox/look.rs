@@ -49,8 +49,7 @@ impl Outbox {
         let is_read = (HEADER_BYTES + 1..max_bytes).contains(&self.len)
             && !self.has_gap
             && self.orphans.is_empty();
-        // This also brings the listing up to date.
-        if !is_read || copies::restore_all(&self.dir).is_err() {
+        if !is_read || !copies::restore_all(&self.dir).is_ok_and(|has_made| !has_made) {
             return false;
         }
         let (stamp, newest) = self.dir.last_listed(self.writer);
