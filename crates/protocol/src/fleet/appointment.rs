@@ -114,7 +114,8 @@ impl Roster {
     }
 
     pub fn admin_names(&self) -> Vec<String> {
-        let admins = self.present(Kind::Person).filter(|(_, key)| self.is_admin(*key));
+        let keys = BTreeSet::from_iter(self.admins().filter(|it| !it.removed).map(|it| it.address));
+        let admins = self.present(Kind::Person).filter(|(_, key)| keys.contains(key));
         BTreeSet::from_iter(admins.map(|(it, _)| it.name.clone())).into_iter().collect()
     }
 
