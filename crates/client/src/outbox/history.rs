@@ -166,10 +166,7 @@ impl History {
     ) -> impl Iterator<Item = Result<(JobId, Option<u64>)>> {
         let firsts = segments.into_iter().flat_map(move |number| {
             // A job that was carried forward belongs to the segment where it began.
-            let is_new = move |row: &&Row| {
-                let mut older = self.indexes[..number].iter();
-                older.all(|(_, it)| it.rows.binary_search_by_key(&tag(row), tag).is_err())
-            };
+            let is_new = move |row: &&Row| !self.is_before(number, tag(row));
             let rows = &self.indexes[number].1.rows;
             let firsts = rows.chunk_by(|a, b| tag(a) == tag(b)).map(|rows| &rows[0]);
             let mut firsts: Vec<_> = firsts.collect();
@@ -189,9 +186,7 @@ impl History {
     /// Where the indexes have a tag in the range, oldest first.
     fn places(&self, tags: &RangeInclusive<Hash>) -> Vec<Place> {
         let [first, last] = [tags.start(), tags.end()].map(|end| tag(&row(end, 0)));
-        let left = self.searches_left.get().checked_sub(self.indexes.len());
-        let mut places: Vec<_> = if let Some(left) = left {
-            self.searches_left.set(left);
+        let mut places: Vec<_> = if self.may_search(self.indexes.len()) {
             let found =
                 self.indexes.iter().enumerate().flat_map(|(number, (_, Index { rows, .. }))| {
                     between(rows, first, last, tag).iter().map(move |row| (number, offset(row)))
@@ -205,12 +200,29 @@ impl History {
         places
     }
 
+    /// Whether a segment that is older than this one has the tag.
+    fn is_before(&self, number: usize, wanted: u64) -> bool {
+        if self.may_search(number) {
+            let mut older = self.indexes[..number].iter();
+            return older.any(|(_, it)| it.rows.binary_search_by_key(&wanted, tag).is_ok());
+        }
+        let merged = self.merged.get_or_init(|| self.merge());
+        let oldest = merged.get(merged.partition_point(|row| row.0 < wanted));
+        oldest.is_some_and(|&(tag, (first, _))| tag == wanted && first < number)
+    }
+
+    /// Whether to search this many single indexes, which are then counted.
+    fn may_search(&self, count: usize) -> bool {
+        let left = self.searches_left.get().checked_sub(count);
+        left.inspect(|left| self.searches_left.set(*left)).is_some()
+    }
+
     fn merge(&self) -> Vec<(u64, Place)> {
         let rows = self.indexes.iter().enumerate().flat_map(|(number, (_, Index { rows, .. }))| {
             rows.iter().map(move |row| (tag(row), (number, offset(row))))
         });
         let mut merged: Vec<_> = rows.collect();
-        // This sort makes use of runs that are in order already.
+        // This sort makes use of runs that are in order already, and keeps a tag's oldest row first.
         merged.sort_by_key(|row| row.0);
         merged
     }
