@@ -11,6 +11,9 @@ use std::collections::HashSet;
 
 /// A segment is left alone below this size. Every command reads the newest one whole.
 pub const ROLL_BYTES: u64 = 256 << 10;
+/// A roll passes over every job that is followed. So the segment may grow by [`ROLL_BYTES`] for each
+/// so many, or a long sheet would cost the square of its rows.
+const JOBS_PER_ROLL: usize = 1024;
 const WORKER_BYTES: u64 = 2048;
 /// A roll reads the large bodies that it carries, so it waits while there are more.
 const CARRIED_BYTES: u64 = 4 << 20;
@@ -40,7 +43,9 @@ impl Transaction<'_> {
             tracing::warn!(%error, "cannot drop the results that were saved long ago");
         }
         let bytes = self.outbox.bytes();
-        if !self.outbox.is_held || bytes < self.roll_bytes.max(*self.next_count_bytes) {
+        let followed = if self.is_last { 0 } else { self.state().watchers.len() };
+        let least = self.roll_bytes.saturating_mul((followed / JOBS_PER_ROLL).max(1) as u64);
+        if !self.outbox.is_held || bytes < least.max(*self.next_count_bytes) {
             return Ok(());
         }
         *self.next_count_bytes = bytes + bytes / 4;
