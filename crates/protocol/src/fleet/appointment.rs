@@ -114,7 +114,7 @@ impl Roster {
     }
 
     pub fn admin_names(&self) -> Vec<String> {
-        let keys = BTreeSet::from_iter(self.admins().filter(|it| !it.removed).map(|it| it.address));
+        let keys = self.admin_keys();
         let admins = self.present(Kind::Person).filter(|(_, key)| keys.contains(key));
         BTreeSet::from_iter(admins.map(|(it, _)| it.name.clone())).into_iter().collect()
     }

@@ -323,8 +323,7 @@ fn readers(
     host: Option<Address>,
     time_ms: u64,
 ) -> impl Iterator<Item = (FactId, bool)> {
-    let admins =
-        HashSet::<_>::from_iter(roster.admins().filter(|it| !it.removed).map(|it| it.address));
+    let admins = roster.admin_keys();
     let is_admin = |it: &Party| it.address().is_some_and(|key| admins.contains(&key));
     let parties = roster.parties(Kind::Worker).chain(roster.parties(Kind::Person));
     let readers = parties

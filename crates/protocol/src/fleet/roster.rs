@@ -271,6 +271,11 @@ impl Roster {
         self.0.values().filter_map(|fact| if let Fact::Admin(it) = fact { Some(it) } else { None })
     }
 
+    /// Those in office. Use it to test many keys, since [`Roster::is_admin`] passes over every fact.
+    pub fn admin_keys(&self) -> HashSet<Address> {
+        self.admins().filter(|admin| !admin.removed).map(|admin| admin.address).collect()
+    }
+
     pub fn is_admin(&self, address: Address) -> bool {
         self.admins().any(|admin| admin.address == address && !admin.removed)
     }
@@ -389,9 +394,9 @@ impl Roster {
     /// keeps theirs.
     pub(super) fn withdraw_orphaned_tickets(&mut self) {
         let people = self.present(Kind::Person).map(|(person, _)| person.addresses());
-        let people = people.filter(|keys| keys.iter().any(|&key| self.is_admin(key)));
-        let admins = self.admins().filter(|admin| !admin.removed).map(|admin| admin.address);
-        let in_office: HashSet<_> = people.flatten().copied().chain(admins).collect();
+        let admins = self.admin_keys();
+        let people = people.filter(|keys| keys.iter().any(|key| admins.contains(key)));
+        let in_office: HashSet<_> = people.flatten().chain(&admins).copied().collect();
         self.withdraw_tickets(0, |issuer| issuer.is_some_and(|it| !in_office.contains(&it)));
     }
 

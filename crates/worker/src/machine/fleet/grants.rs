@@ -244,7 +244,8 @@ impl<D: Disk> Worker<D> {
         if self.state.is_owned_by(OWNER) || roster.is_admin(owner) {
             return Ok(());
         }
-        let admins = roster.present(Kind::Person).filter(|(_, address)| roster.is_admin(*address));
+        let keys = roster.admin_keys();
+        let admins = roster.present(Kind::Person).filter(|(_, address)| keys.contains(address));
         match admins.max_by_key(|(person, _)| person.addresses().contains(&owner)) {
             Some((_, address)) => self.make_owner_by_office(address),
             None => Ok(()),
