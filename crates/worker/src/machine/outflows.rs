@@ -1,8 +1,11 @@
 //! Joins each job's [`Outflow`] to the journal, the blob store and the account of space.
 
 use super::{
-    Disposable, Effect, RECHECK, Result, Room, Worker, commits::Step, packing::LARGE_SHARE,
-    scheduler::Stage, space::sealed,
+    Disposable, Effect, RECHECK, Result, Room, Worker,
+    commits::Step,
+    packing::{LARGE_SHARE, Resuming},
+    scheduler::Stage,
+    space::sealed,
 };
 use crate::{
     blobs::{Call, Purpose, Worked},
@@ -33,6 +36,7 @@ pub struct Outflows {
     queued: Option<Payload>,
     /// Another worker's result comes before all of these.
     pub gives_way: bool,
+    pub resuming: Resuming,
 }
 
 impl Outflows {
@@ -96,6 +100,9 @@ impl<D: Disk> Worker<D> {
     /// The answer to [`Effect::Segments`].
     pub fn handle_worked(&mut self, job: JobId, worked: Worked, now: Now) {
         self.set_time(now);
+        if let Worked::Resumed = worked {
+            return self.resumed(job);
+        }
         let is_running = self.scheduler.get(&job).is_some_and(|it| it.is_launched());
         if !is_running && matches!(worked, Worked::Planned(Ok(_)) | Worked::Sealed(_, Ok(_))) {
             self.note_progress();
@@ -108,7 +115,7 @@ impl<D: Disk> Worker<D> {
         for (job, tables) in saved {
             match self.scheduler.get(&job) {
                 Some(_) => self.outflow(job).handle_tables(tables),
-                None => self.effects.push_back(Effect::CloseSegments(job)),
+                None => _ = self.outflows.resuming.tables.insert(job, tables),
             }
         }
         self.outflows.all.values().flat_map(Outflow::blobs).collect()
@@ -126,6 +133,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_outflows(&mut self) -> Result {
+        self.drop_folders_of_deleted_trees();
         let now = self.now.tick;
         for (job, _) in Vec::from_iter(self.outflows.first_looks.extract_if(.., |_, at| *at <= now))
         {

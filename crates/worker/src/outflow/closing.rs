@@ -1,6 +1,6 @@
 //! Once the outcome is committed, the folder turns into the copies that this disk lacks.
 //!
-//! That only spares the line. Whatever it leaves, by a fault or a crash, the mirrors repair.
+//! Whatever a fault leaves, the mirrors repair. After a crash, the next start goes on with it.
 
 use super::{Facts, Local, Outflow, Stage};
 use crate::blobs::SegmentOp;

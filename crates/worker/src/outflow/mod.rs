@@ -231,7 +231,7 @@ impl Outflow {
                 let part = self.part(segment);
                 (part.local, part.is_here) = (Local::Evicted, false);
             }
-            Worked::Released => {}
+            Worked::Released | Worked::Resumed => {}
             Worked::Synced(Ok(())) => self.folder = Synced::Yes,
             Worked::Synced(Err(error)) => {
                 tracing::warn!(job = %self.job, %error, "cannot sync its output, so no segment makes way");

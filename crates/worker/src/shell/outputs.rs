@@ -10,7 +10,7 @@ use crate::{
     machine::{DiskOp, Disposable, OutputDisk},
 };
 use anyhow::Context;
-use sealrun_archive::{Inline, LiveFolder};
+use sealrun_archive::{Inline, LiveFolder, Source};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
     job::{Blob, Payload},
@@ -123,10 +123,13 @@ impl Outputs {
         let new = || JobSegments::new(self.folders.store.shelf().clone(), job, sealer).into();
         let segments = self.segments.entry(job).or_insert_with(new).clone();
         let surveyed = self.open.get(&job).and_then(|output| output.last_survey());
-        let permits = self.permits[if surveyed.is_some() { 1 } else { 2 }].clone();
-        let (runner, events) = (self.folders.runner.clone(), self.events.clone());
+        let is_resumed = matches!(op, SegmentOp::Resume(_));
+        let permits = self.permits[if surveyed.is_some() || is_resumed { 1 } else { 2 }].clone();
+        let (folders, events) = (self.folders.clone(), self.events.clone());
         let work = move || {
-            let live = runner
+            let surveyed = if is_resumed { folders.survey_with_holes(job) } else { surveyed };
+            let live = folders
+                .runner
                 .live_folders(job)
                 .and_then(|(out, logs)| LiveFolder::open(&out, &logs).ok())
                 .map(Arc::new);
@@ -229,6 +232,11 @@ impl Folders {
             Output::Folder(folder) => Some(folder),
             Output::Memory { .. } => None,
         })
+    }
+
+    /// Only for a reader that checks each chunk's hash.
+    fn survey_with_holes(&self, job: JobId) -> Option<Arc<Source>> {
+        Source::survey(&self.folder(job).ok()??, u64::MAX).ok().map(Arc::new)
     }
 
     /// After an error the folder stays where it is, for the next start.

@@ -24,7 +24,7 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
-    pieces::Piece,
+    pieces::{Piece, covers},
     segment::{Draft, Sealed, Sealer, Table},
     stored::Stored,
 };
@@ -58,6 +58,8 @@ pub enum SegmentOp {
     Seal(Arc<Table>),
     /// Seals the pieces that this disk lacks and the output has, unless the result has been deleted.
     Refill(Arc<Table>),
+    /// Refills these segments of a signed tree, from a folder that an earlier process may have made holes in.
+    Resume(Vec<Table>),
     /// Deletes this disk's copy, or ends the stream.
     Evict(Segment),
     /// Gives back the blocks of output that these segments hold.
@@ -77,6 +79,7 @@ pub enum Worked {
     Sealed(Segment, io::Result<bool>),
     Evicted(Segment),
     Released,
+    Resumed,
     Synced(io::Result<()>),
 }
 
@@ -144,6 +147,12 @@ impl JobSegments {
             SegmentOp::Refill(table) => {
                 let sealed = self.stored(table.segment).map(|it| self.refill(&table, &it, files));
                 Worked::Sealed(table.segment, sealed.unwrap_or(Ok(false)))
+            }
+            SegmentOp::Resume(tables) => {
+                if let Err(error) = self.resume(&tables, files) {
+                    tracing::warn!(job = %self.job, %error, "cannot seal the rest of its result from its folder");
+                }
+                Worked::Resumed
             }
             SegmentOp::Evict(segment) => {
                 self.shelf.end_stream(self.sealer.blob(segment).id);
@@ -245,9 +254,38 @@ impl JobSegments {
         let Some(planned) = planned.filter(|it| it.pages != Some(table.segment)) else {
             return self.seal(table, stored, files);
         };
+        self.seal_lacking(&planned.hashed, table, stored, files).map(|()| true)
+    }
+
+    /// Chunks are found by their hashes, so a hole cannot pass for one. The folder gets more holes
+    /// only on a tight disk, and only for a segment that is whole there.
+    fn resume(&self, tables: &[Table], files: &impl JobFiles) -> io::Result<()> {
+        let hashed = Hashed::of(files.manifest()?, files)?;
+        let all_bytes: u64 = tables.iter().map(|table| u64::from(table.segment.len)).sum();
+        let is_tight = self.shelf.folder.capacity()?.free / 2 < all_bytes;
+        for table in tables {
+            // The outcome does not name it, or the result has been deleted.
+            let Some(stored) = self.stored(table.segment) else { continue };
+            self.seal_lacking(&hashed, table, &stored, files)?;
+            let all = 0..Shape { len: table.segment.len.into() }.pieces();
+            if is_tight && covers(&stored.try_held()?, all) {
+                // The blocks that stay go with the folder.
+                let _ = files.release(table.chunks.iter().flat_map(|it| hashed.places(it.0)));
+            }
+        }
+        Ok(())
+    }
+
+    fn seal_lacking(
+        &self,
+        hashed: &Hashed,
+        table: &Table,
+        stored: &Stored,
+        files: &impl JobFiles,
+    ) -> io::Result<()> {
         let read = |chunk: usize| {
             let hash = table.chunks[chunk].0;
-            files.encrypt(&self.sealer, hash, &planned.hashed.places(hash).next()?)
+            files.encrypt(&self.sealer, hash, &hashed.places(hash).next()?)
         };
         let mut window = Window::default();
         let mut seal = |&at: &u32| {
@@ -258,7 +296,7 @@ impl JobSegments {
         for batch in lacking.chunks(PIECES_PER_CHUNK as usize) {
             self.store(table, stored, &Vec::from_iter(batch.iter().filter_map(&mut seal)))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     fn store(&self, table: &Table, stored: &Stored, pieces: &[Piece]) -> io::Result<()> {

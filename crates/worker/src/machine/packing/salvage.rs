@@ -15,7 +15,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::Output;
 use sealrun_storage::Disk;
-use std::io;
+use std::{io, mem};
 
 impl<D: Disk> Worker<D> {
     /// Takes the jobs that have something on disk, in answer to [`Effect::Sweep`]. Returns those
@@ -26,18 +26,30 @@ impl<D: Disk> Worker<D> {
         jobs.retain(|&job| !self.packers.contains_key(&job) && !is_adopted(job));
         let mut unproven = Vec::new();
         for job in jobs {
-            let is_stored = match self.state.jobs.get(&job) {
-                Some(&known) if known.phase.is_final() => matches!(
-                    self.last_verdict(job, known)?.verdict,
-                    Verdict::Ended(outcome) if holds_all(&upgraded(outcome.clone(), None))
-                ),
-                _ => false,
+            let outcome = match self.state.jobs.get(&job) {
+                Some(&known) if known.phase.is_final() => {
+                    match self.last_verdict(job, known)?.verdict {
+                        Verdict::Ended(outcome) => Some(upgraded(outcome, None)),
+                        _ => None,
+                    }
+                }
+                _ => None,
             };
+            let is_stored = outcome.as_ref().is_some_and(holds_all);
+            if let Some(tree @ Payload::Tree(_)) = outcome.and_then(|it| it.output)
+                && is_stored
+                && self.state.blobs.contains_key(&job)
+            {
+                self.outflows.resuming.add(job, tree.blobs());
+                continue;
+            }
             match is_stored {
                 true => self.after_commit(Step::Effect(Effect::Discard(Disposable(job)))),
                 false => unproven.push(job),
             }
         }
+        let unneeded = mem::take(&mut self.outflows.resuming.tables);
+        self.effects.extend(unneeded.into_keys().map(Effect::CloseSegments));
         Ok(unproven)
     }
 

@@ -113,6 +113,28 @@ fn a_tight_disk_gets_its_copies_back_from_the_folder() -> Told {
     Ok(())
 }
 
+/// The worker's disk has some segments only as files, and is then the only one that has them.
+#[test]
+fn a_restart_goes_on_with_the_copy_of_a_signed_tree() -> Told {
+    for seed in 0..4 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.step_until_all_has_left()?;
+        story.step_until(|story| story.count("segments: blocks given back") > 0)?;
+        story.world.stop(WORKER, Stop::Kill);
+        (0..3).for_each(|node| story.world.lose_blobs(node));
+        story.step_until_it_ends(job)?;
+        story.world.run_for(60 * SECOND)?;
+        let (owed, mirrors) =
+            (story.world.checker.owed_blobs(story.world.now), story.mirrors(true));
+        assert!(!owed.is_empty());
+        for owed in owed {
+            assert_eq!(story.copies(&owed, &[]), 1);
+            assert!(story.copies_on_mirrors(&owed, &mirrors) >= 2);
+        }
+    }
+    Ok(())
+}
+
 /// With one mirror or three, at each moment from the tree's record to the last copy's return.
 #[test]
 fn a_tree_on_a_tight_disk_survives_a_stop_at_any_moment() -> Told {

@@ -20,6 +20,10 @@ def kill_while_it_copies(rig):
     expect_set_up(sum(whole_blobs(blobs).values()) < 150 * MB, "the copy was nearly whole")
 
 
+def has_folder_with_holes(rig):
+    return any("has-holes-tree" in names for _, _, names in os.walk(rig.dir))
+
+
 def case_the_result_outlasts_the_restart():
     with Rig(relays=3) as rig:
         script = f"{rig.task} {rig.counter} run 0 {200 * MB} 0; until [ -e {rig.lab}/go ]; do sleep 0.1; done"
@@ -33,9 +37,11 @@ def case_the_result_outlasts_the_restart():
             rig.kill(f"relay{index}")
             shutil.rmtree(rig.dir / f"relay{index}/mirror/blobs")
             rig.start_relay(index)
+        expect_set_up(has_folder_with_holes(rig), "the job's folder has no holes")
         start(rig)
         done = rig.cli("fetch", "w/K", "--out", "got", "--wait", "60s", ok=False)
         need(rig.intact("run", "got"), f"the result is lost: {done.stderr[-300:]!r}")
+        until(lambda: not has_folder_with_holes(rig), "the deletion of the job's folder", 120)
 
 
 main(globals())
