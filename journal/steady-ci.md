@@ -97,3 +97,9 @@ CI now ends with the last lines of each failed stage, and says what share of the
 | `sheet-of-reagents-locks-the-home-and-overruns-wait` took 22 s against a limit of 20, at a load of about 90. | It needs the cores. By `perf`, much of its time goes to the keys' lookalikes. | It outranks its neighbours. That does not help against a host that takes the cores. |
 
 All but the first two were found by running the suites again and again, mostly twice at once on the same 14 cores. **We do not know which untimed script failed in that run of CI.**
+
+## A new pool refused a job too early
+
+`a_pool_gives_a_job_to_a_member_where_it_fits` failed in 5 of 6 runs with six at once, which a model noticed. A new member answers no poll until it has read
+the roster, and the pool took a second of that for being off. It then refused a job without that member's tasks. It now waits 20 s for a member that it has
+never heard, unless the relay says that it is absent. The test then passed 12 of 12, six at once.

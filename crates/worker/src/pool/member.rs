@@ -21,6 +21,8 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// A member gets no work while its answer is later than this, beyond its usual delay.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A new member answers no poll until it has read the roster.
+const FIRST_PATIENCE: Duration = Duration::from_secs(20);
 /// One poll in so many has the member list the results that it keeps.
 const POLLS_PER_REVIEW: u64 = 16;
 const MAX_AHEAD: usize = 1024;
@@ -105,6 +107,11 @@ impl Member {
     pub fn is_silent(&self, tick: Duration) -> bool {
         self.is_absent
             || self.unanswered.is_some_and(|(since, _)| tick > since + PATIENCE + self.delay)
+    }
+
+    /// Whether to judge requests without ever having heard of its tasks.
+    pub fn is_given_up(&self, tick: Duration) -> bool {
+        self.is_absent || self.unanswered.is_some_and(|(since, _)| tick > since + FIRST_PATIENCE)
     }
 
     /// Those that the pool may fill now.

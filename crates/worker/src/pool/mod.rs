@@ -134,7 +134,7 @@ impl Dispatcher {
     pub fn knows_its_tasks(&self, tick: Duration) -> bool {
         let mut listed = self.members.values().filter(|it| it.is_listed);
         listed.clone().any(|it| it.tasks.is_some())
-            && listed.all(|it| it.tasks.is_some() || it.is_silent(tick))
+            && listed.all(|it| it.tasks.is_some() || it.is_given_up(tick))
     }
 
     /// Takes room for the job on this member, or else the best, and makes its child.
