@@ -89,6 +89,7 @@ keeper is a shim.
 | [One definition for a sheet](one-definition-for-a-sheet.md) | Pins, votes and `covers`, which keep a rollout from mixing versions. |
 | [Moving a job after a gap](moving-a-job-after-a-gap.md) | Why a member vouches for its "never started" before its pool moves a job. |
 | [One proof of output](one-proof-of-output.md) | What a blob and a tree must both show before a success is signed. |
+| [Placing a pool's jobs](placing-a-pools-jobs.md) | Members' other work and disks, and what they hold too far ahead. |
 | [Packing needs](packing-needs.md) | How small jobs pass a large one without delaying it, when no job's length is known. |
 | [Priorities](priorities.md) | What a priority is part of, and whose jobs it passes. |
 | [Output that leaves while its task runs](outflow.md) | What leaves while a task runs. |
@@ -245,4 +246,5 @@ keeper is a shim.
 | [What the fixes of 0.4.0 cost](what-the-fixes-cost.md) | The flood and a single job, before and after. |
 | [The flood without turns](the-flood-without-turns.md) | The main number of 8a322e48 on separate machines, and what binds it. |
 | [What workers and clients ask of the relay](starts-take-turns.md) | A model of the flood, the messages that it saved, and why turns for starts lost. |
+| [What a waiting client costs](what-a-waiting-client-costs.md) | Polling a home cheaply, and costs that grew as the square. |
 | [What a flood costs a node](what-a-flood-costs-a-node.md) | Clients follow their workers, and a busy node sends fewer packets. |
