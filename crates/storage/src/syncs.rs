@@ -39,9 +39,10 @@ pub(crate) struct Changes {
 /// The thread starts now, since later the machine may have none to spare. It ends with the executor.
 pub fn dedicated_thread() -> io::Result<Executor> {
     let (sender, queue) = mpsc::channel::<Work>();
-    thread::Builder::new()
-        .name("sync".into())
-        .spawn(|| queue.into_iter().for_each(|work| work()))?;
+    thread::Builder::new().name("sync".into()).spawn(|| {
+        crate::join_commit_path();
+        queue.into_iter().for_each(|work| work())
+    })?;
     Ok(Arc::new(move |work| drop(sender.send(work))))
 }
 

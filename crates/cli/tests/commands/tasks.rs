@@ -23,6 +23,28 @@ fn a_task_has_the_settings_that_its_worker_was_started_with() {
 }
 
 #[test]
+fn only_the_threads_that_commit_outrank_a_task() {
+    let mut lab = lab_with("");
+    for (start, setup) in [(0, ""), (3, "renice -n 3 $$ &&")] {
+        lab.worker.kill();
+        // Without the right to raise its priority, the second `nice` prints the usual one.
+        let setup = format!("{setup} nice >usual && nice -n -10 nice >raised");
+        lab.worker = lab.spawn_after(&setup, "worker run --dir lab");
+        let of_task = lab.run("run lab script text=nice").exits(0).stdout;
+        let usual = lab.read("usual");
+        assert_eq!(of_task, usual, "started at {start}");
+        let raised = if usual == "0\n" { lab.read("raised") } else { usual.clone() };
+        let threads = std::fs::read_dir(format!("/proc/{}/task", lab.worker.pid())).unwrap();
+        for stat in threads.flat_map(|it| std::fs::read_to_string(it?.path().join("stat"))) {
+            let (name, fields) = stat.split_once('(').unwrap().1.split_once(") ").unwrap();
+            let wanted =
+                if ["sealrun", "sync", "runner"].contains(&name) { &raised } else { &usual };
+            assert_eq!(fields.split(' ').nth(16), Some(wanted.trim()), "{name}");
+        }
+    }
+}
+
+#[test]
 fn a_task_is_told_its_user_and_key() {
     let lab = Lab::start();
     lab.run("run lab script 'text=echo $SEALRUN_USER/$SEALRUN_KEY.' --key FC1")

@@ -80,7 +80,10 @@ pub fn is_shared_host(host: &Path) -> bool {
 /// On a thread of its own, so that a sweep delays none of the host's commits.
 fn spawn<F: Future>(span: Span, work: impl FnOnce() -> F + Send + 'static) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let run = move || drop(runtime.block_on(work().instrument(span)));
+    let run = move || {
+        sealrun_storage::join_commit_path();
+        drop(runtime.block_on(work().instrument(span)))
+    };
     thread::Builder::new().name("pool".into()).spawn(run).context("cannot start a pool")?;
     Ok(())
 }
