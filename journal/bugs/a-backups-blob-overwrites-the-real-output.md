@@ -14,8 +14,7 @@ pieces can arrive from the mirrors after the opening.
 
 At first any zero in the folder passed for a hole, so the backup was still written over zeros that the task had written. Now only a true hole does.
 
-**Still open.** A hole that the task itself made after the backup is filled with the backup's bytes, as
-`testing/regressions/results/a-backups-blob-fills-the-holes-that-a-task-made.py` shows.
+A true hole could be the task's too, which took [another fix](a-backups-blob-fills-the-holes-that-a-task-made.md).
 
 **Cost.** After a restart in the upload of an `interrupted` result, the part that was sealed is read once more.
 

@@ -212,14 +212,24 @@ impl Source {
         })
     }
 
-    /// Whether [`Self::restore`] would write over any other byte. A hole has none, but a task's zeros count.
-    pub fn has_other_data(&self, bytes: &[u8], offset: u64) -> Result<bool, Error> {
+    /// Whether [`Self::restore`] would change a file that is there. If the folder `is_hollow`, holes
+    /// and missing ends do not count. Otherwise its task made them.
+    pub fn has_other_data(
+        &self,
+        bytes: &[u8],
+        offset: u64,
+        is_hollow: bool,
+    ) -> Result<bool, Error> {
         let (stretch, mut differs) = (offset..offset + bytes.len() as u64, false);
         self.each_file(stretch, |folder, path, Overlap { offset, part, .. }| {
             let file = folder.read(path)?;
             let len = file.metadata()?.len().saturating_sub(offset).min(part.len() as u64);
             let mut found = vec![0; len as usize];
             file.read_exact_at(&mut found, offset)?;
+            if !is_hollow {
+                differs |= found != bytes[part];
+                return Ok(());
+            }
             let pairs = (offset..).zip(found.iter().zip(&bytes[part]));
             let mut next_data = 0;
             for (at, _) in pairs.filter(|(_, (own, new))| own != new) {

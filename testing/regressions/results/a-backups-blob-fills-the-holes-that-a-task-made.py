@@ -8,4 +8,8 @@ def case_holes_over_data():
     keeps_what_the_run_wrote(fill("urandom"), "fallocate --punch-hole --length 64M data.bin")
 
 
+def case_a_file_that_was_cut_short():
+    keeps_what_the_run_wrote(fill("urandom"), "truncate --size 1M data.bin")
+
+
 main(globals())

@@ -100,22 +100,38 @@ async fn a_trusted_folder_gets_back_what_it_released_and_keeps_its_other_data() 
 }
 
 #[tokio::test]
-async fn a_trusted_folder_keeps_the_zeros_that_its_task_wrote_and_has_its_holes_filled() {
-    for is_hole in [false, true] {
+async fn a_trusted_folder_keeps_the_zeros_the_holes_and_the_end_that_its_task_made() {
+    // The blob has what was sealed, and only the hashes of the rest.
+    for (change, sealed) in [("zeros", 5), ("hole", 5), ("end", 5), ("hole", 2), ("end", 2)] {
         let (world, mut own) = (World::new(), noise(LEN));
         let (output, blob) = begin(&world, 0);
-        assert!((0..5).all(|chunk| output.seal(chunk).unwrap()));
+        assert!((0..sealed).all(|chunk| output.seal(chunk).unwrap()));
         let file = fs::File::options().write(true).open(world.path("job/out/data")).unwrap();
-        if is_hole {
-            file.set_len(13 * MIB as u64).unwrap();
-            file.write_all_at(&own[14 * MIB..], 14 * MIB as u64).unwrap();
-        } else {
-            own[13 * MIB..14 * MIB].fill(0);
-            file.write_all_at(&own, 0).unwrap();
+        own[13 * MIB..14 * MIB].fill(0);
+        file.set_len(13 * MIB as u64).unwrap();
+        match change {
+            "zeros" => file.write_all_at(&own, 0).unwrap(),
+            "hole" => file.write_all_at(&own[14 * MIB..], 14 * MIB as u64).unwrap(),
+            _ => own.truncate(13 * MIB),
         }
+        assert!(world.output().open(&blob, u64::MAX, Trust::Folder).unwrap().is_foreign);
         assert!(world.output().restore(&blob, Trust::Folder).unwrap());
-        assert!(fs::read(world.path("job/out/data")).unwrap() == own);
+        assert!(fs::read(world.path("job/out/data")).unwrap() == own, "{change}");
     }
+}
+
+/// A backup can copy the mark before the files.
+#[tokio::test]
+async fn a_hollow_folder_gets_back_more_than_its_mark_counts() {
+    let (world, own) = (World::new(), noise(LEN));
+    let (output, blob) = begin(&world, 2);
+    assert!((2..5).all(|chunk| output.seal(chunk).unwrap()));
+    let file = fs::File::options().write(true).open(world.path("job/out/data")).unwrap();
+    file.set_len(13 * MIB as u64).unwrap();
+    file.write_all_at(&own[14 * MIB..], 14 * MIB as u64).unwrap();
+    assert!(!world.output().open(&blob, u64::MAX, Trust::Folder).unwrap().is_foreign);
+    assert!(world.output().restore(&blob, Trust::Folder).unwrap());
+    assert!(fs::read(world.path("job/out/data")).unwrap() == own);
 }
 
 #[tokio::test]

@@ -222,6 +222,10 @@ impl OutputDisk for Folder {
         Ok(vec![Hash([3; 32])])
     }
 
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn open(&self, _: &Blob, _: u64, _: Trust) -> io::Result<Opened> {
         Ok(Opened { missing: vec![0], listing_chunks: 1, ..Opened::default() })
     }

@@ -20,6 +20,9 @@ pub trait OutputDisk: Writes {
     /// The hash of each chunk of what was surveyed.
     fn hash(&self) -> Result<Vec<Hash>, Self::Error>;
 
+    /// Makes what was surveyed outlast a power cut.
+    fn sync(&self) -> Result<(), Self::Error>;
+
     /// Finds which chunks of a blob the disk lacks. `limit` is that of the survey that it came from.
     fn open(&self, blob: &Blob, limit: u64, trust: Trust) -> Result<Opened, Self::Error>;
 
@@ -47,7 +50,7 @@ pub trait OutputDisk: Writes {
 #[derive(Clone, Debug)]
 pub enum DiskOp {
     Survey { limit: u64 },
-    Hash,
+    Hash { syncs: bool },
     Open { blob: Blob, limit: u64, trust: Trust },
     Seal(u32),
     Release(Sealed),
@@ -95,8 +98,9 @@ impl DiskOp {
                 let survey = disk.survey(limit).map_err(Into::into)?;
                 Ok(Done::Surveyed(survey.map(check).transpose()?))
             }
-            Self::Hash => {
-                Ok(Done::Hashed(ReadWhole::check(disk.hash().map_err(Into::into)?, disk)?))
+            &Self::Hash { syncs } => {
+                let chunks = ReadWhole::check(disk.hash().map_err(Into::into)?, disk)?;
+                if syncs { disk.sync() } else { Ok(()) }.map(|()| Done::Hashed(chunks))
             }
             Self::Open { blob, limit, trust } => disk.open(blob, *limit, *trust).map(Done::Opened),
             &Self::Seal(chunk) => disk

@@ -105,7 +105,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn wait_out(&mut self, job: JobId, op: DiskOp, error: &io::Error) -> Result {
-        if matches!(op, DiskOp::Survey { .. } | DiskOp::Hash) && is_loss(error) {
+        if matches!(op, DiskOp::Survey { .. } | DiskOp::Hash { .. }) && is_loss(error) {
             if self.has_tree(job) {
                 // Its segments may yet be whole.
                 self.mirror(job);
