@@ -5,4 +5,4 @@
 - **Cause.** [Such a command is kept in a file](a-restart-forgets-an-unconfirmed-revocation.md), for which there was no room.
 - **Fix.** The worker writes eight spare files beforehand. If a new file fails, it overwrites and renames one of those.
 - **Test.** `limits/a-restart-forgets-a-revocation-on-a-full-disk.py`.
-- **Cost.** Eight small files. A ninth command, or one on a full disk that copies on write, may still be unsaved. It then says so, as before.
+- **Cost.** Eight small files. A ninth command, or one on a full disk that copies on write, may still be unsaved. A restart [then pauses the worker](a-restart-after-an-unsaved-revocation-runs-its-job.md).

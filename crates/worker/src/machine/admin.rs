@@ -84,6 +84,8 @@ pub enum Command {
     Pause {
         task: Option<String>,
     },
+    /// Stands in for a command that an earlier process obeyed, and could not save.
+    PauseForUnsaved,
     /// Ends the pause with this ID or of this task, or with neither, every pause.
     Resume {
         pause: Option<String>,
@@ -246,6 +248,7 @@ impl<D: Disk> Worker<D> {
             }
             Command::GiveUp { job } => Err(format!("the worker has no job {job}")),
             Command::Pause { task } => self.pause(task)?.map(|id| json!({ "pause": id })),
+            Command::PauseForUnsaved => self.pause_for_unsaved().map(|()| Ok(Value::Null))?,
             Command::Resume { pause: Some(id), .. } => match self.resume(&id)? {
                 true => Ok(json!({ "pauses": self.pauses() })),
                 false => Err(format!(

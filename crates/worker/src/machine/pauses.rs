@@ -23,7 +23,7 @@ pub struct PauseStatus {
     pub task: Option<String>,
     pub interrupted_job: Option<JobId>,
     pub since: String,
-    /// Set if it follows a gap, and so a plain `resume` does not end it.
+    /// Set if it follows a gap or an unsaved command, and so a plain `resume` does not end it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
     /// Set if the loss of these mirrors' disks alone caused that gap.
@@ -57,9 +57,12 @@ impl<D: Disk> Worker<D> {
         self.end_where(|pause| pause.id == id)
     }
 
-    /// Returns whether any has ended. Somebody who ends their own pause may not know of a gap.
+    /// Returns whether any has ended. Somebody who ends their own pause may not know of a gap,
+    /// or of a command that was lost.
     pub(super) fn end_pauses(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
-        self.end_where(|pause| ends(pause) && !pause.is_after_gap())
+        self.end_where(|pause| {
+            ends(pause) && !pause.is_after_gap() && pause.is_for_unsaved.is_none()
+        })
     }
 
     fn end_where(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
@@ -128,6 +131,13 @@ impl<D: Disk> Worker<D> {
         self.record_pause(pause)
     }
 
+    pub(super) fn pause_for_unsaved(&mut self) -> Result {
+        let job = self.state.pauses.of_worker().and_then(|it| it.job);
+        let pause = Pause { is_for_unsaved: Some(true), ..self.new_pause(None, job) };
+        tracing::warn!("jobs wait for {}", reason(&pause));
+        self.record_pause(pause)
+    }
+
     pub(super) fn pause_scope(&self, task: &str) -> Option<PauseScope> {
         self.config.tasks.get(task)?.pause_on_interrupt
     }
@@ -156,6 +166,7 @@ impl<D: Disk> Worker<D> {
             loss: None,
             is_grave: None,
             left_fleet: None,
+            is_for_unsaved: None,
         }
     }
 }
@@ -172,6 +183,13 @@ pub fn reason(pause: &Pause) -> String {
             pause.id
         );
     }
+    if pause.is_for_unsaved.is_some() {
+        return format!(
+            "the worker's owner, since its disk was too full to save a revocation, pause or cancel \
+             before it restarted. Repeat that command, and then run `sealrun worker resume {}`",
+            pause.id
+        );
+    }
     let what = pause.task.as_ref().map_or("it".into(), |task| format!("the task {task:?}"));
     let cause = pause.job.map(|job| {
         format!(
@@ -185,7 +203,8 @@ pub fn reason(pause: &Pause) -> String {
 
 fn status(pause: &Pause, clock: &Clock, lost_mirrors: Option<Vec<Address>>) -> PauseStatus {
     let Pause { id, task, job, since_ms, .. } = pause.clone();
-    let waiting_for = pause.is_after_gap().then(|| reason(pause));
+    let is_explained = pause.is_after_gap() || pause.is_for_unsaved.is_some();
+    let waiting_for = is_explained.then(|| reason(pause));
     PauseStatus {
         id,
         task,

@@ -51,8 +51,13 @@ pub async fn admin(dir: &Path, command: Command) -> Result<Value> {
         return match call(dir, token, command.clone()).await {
             Err(error) if error.is::<Unconfirmed>() => {
                 // Its disk may be full, or it may be of a release that saves nothing.
-                let how_long = match Saved::open(dir).has(&command) {
+                let saved = Saved::open(dir);
+                let how_long = match saved.has(&command) {
                     true => "even after a restart, but its mirrors may not",
+                    false if saved.has_unsaved() => {
+                        "but its mirrors may not. Its disk is too full to save this command, so a \
+                         restart would undo it and pause the worker"
+                    }
                     false => "but its mirrors may not, and a restart may undo this command",
                 };
                 let rest = outstanding(dir, token).await;
@@ -85,11 +90,10 @@ pub(super) fn listen(
 ) -> Result<impl Future<Output = ()> + use<>> {
     let mut listener = Socket::bind(dir).context("cannot make admin.sock")?;
     let (token, unconfirmed) = (token(identity), Arc::new(Saved::open(dir)));
-    unconfirmed.make_spares();
     // Now, so that they come before any other command and any start.
-    let repeated = Vec::from_iter(unconfirmed.list()?.into_iter().map(|(path, command)| {
-        let answer = send(command, &events);
-        async move { answer.await.map(|_| unconfirmed::remove(&path)) }
+    let repeated = Vec::from_iter(unconfirmed.inherit()?.into_iter().map(|(place, command)| {
+        let (answer, unconfirmed) = (send(command, &events), unconfirmed.clone());
+        async move { answer.await.map(|_| unconfirmed.confirm(place)) }
     }));
     Ok(async move {
         repeated.into_iter().for_each(|it| drop(tokio::spawn(it)));
@@ -146,9 +150,9 @@ async fn answer(
         Ok(Call { version: VERSION, token: given, command })
             if Hash::of(&given.0) == Hash::of(&token.0) =>
         {
-            let (command, path) = unconfirmed.save(command);
+            let (command, place) = unconfirmed.save(command);
             let answer = submit(command, &events).await?;
-            path.iter().for_each(|path| unconfirmed::remove(path));
+            place.into_iter().for_each(|place| unconfirmed.confirm(place));
             answer
         }
         Ok(_) => Err("the command is from another version, or lacks this worker's key".into()),

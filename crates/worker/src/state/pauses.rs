@@ -33,6 +33,9 @@ pub struct Pause {
     /// See [`sealrun_journal::Journal::is_gap_grave`]. Otherwise it holds only jobs with keys.
     #[n(7)]
     pub is_grave: Option<bool>,
+    /// A restart has undone a command that stopped work. Never `Some(false)`.
+    #[n(8)]
+    pub is_for_unsaved: Option<bool>,
 }
 
 impl Pause {
