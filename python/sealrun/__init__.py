@@ -30,6 +30,7 @@ from ._errors import (
     Unknown,
     Unreachable,
 )
+from ._executor import Executor, Future
 from ._operations import repair, verify
 from ._types import (
     Amount,
@@ -56,8 +57,10 @@ __all__ = [
     "Conflict",
     "Contradiction",
     "Error",
+    "Executor",
     "Expired",
     "Failed",
+    "Future",
     "History",
     "HomeLocked",
     "Interrupted",

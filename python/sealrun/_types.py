@@ -79,6 +79,8 @@ class Job:
     stdout: str | None = field(repr=False)
     """Where it is UTF-8 of at most 64 KiB. `logs` and `fetch` give any output."""
     stderr: str | None = field(repr=False)
+    value: Any = field(hash=False, repr=False)
+    """What its task's Python function returned, with marks in place of bytes and arrays."""
     outcome_digest: str | None = field(repr=False)
     receipt_digest: str | None = field(repr=False)
     definition: str | None = field(repr=False)

@@ -2,6 +2,7 @@
 
 use crate::call::{Call, Feed, Item, failure, lock, plain_failure};
 use crate::sheet;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use sealrun_client::{self as rust, Error, Home, Proof, Result};
 use sealrun_protocol::{JobId, message::Stream, param};
@@ -16,6 +17,9 @@ use tokio::{
     task::block_in_place,
     time::timeout,
 };
+
+/// Submissions that are under way together share a sync.
+const SINGLES_AT_ONCE: usize = 64;
 
 /// Has a runtime of its own, so that a forked child can open a client although its parent had one.
 #[pyclass(frozen)]
@@ -135,6 +139,25 @@ impl Client {
     fn submit_many(&self, specs: Vec<Spec>, limit: Option<Duration>) -> PyResult<Call> {
         let specs = specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<_>>>()?;
         self.call_for(limit, |client| async move { submit_all(&client, specs).await })
+    }
+
+    /// Gives each one's ID once it is saved, or the code and text of its own fault. Each comes with
+    /// the folder that its paths start from.
+    fn save_each(&self, specs: Vec<(Spec, PathBuf)>) -> PyResult<Call> {
+        let convert = |(spec, dir): (Spec, PathBuf)| {
+            Ok(rust::Spec { dir: Some(dir.join(".")), ..spec.try_into()? })
+        };
+        let specs = specs.into_iter().map(convert).collect::<PyResult<Vec<_>>>()?;
+        self.call(|client| async move {
+            match client.submit_many(specs.clone()).await {
+                // Only these show that none was saved.
+                Err(Error::Spec { .. } | Error::Plan(_)) => {}
+                ids => return Ok(Vec::from_iter(ids?.into_iter().map(Ok))),
+            }
+            let each =
+                stream::iter(specs).map(|spec| client.submit(spec)).buffered(SINGLES_AT_ONCE);
+            Ok(each.map_err(|error| (error.code(), error.to_string())).collect().await)
+        })
     }
 
     /// Gives the same once the jobs are over, or else the text of what stops the sheet.

@@ -36,6 +36,8 @@ pub struct Job {
     /// Where it is UTF-8 of at most 64 KiB.
     pub stdout: Option<String>,
     pub stderr: Option<String>,
+    /// What its task's Python function returned.
+    pub value: Option<serde_json::Value>,
     pub outcome_digest: Option<Hash>,
     pub receipt_digest: Option<Hash>,
     /// The digest of the task's definition that it was started under.
@@ -355,6 +357,8 @@ impl Job {
                 (self.started, self.exit_code) = (outcome.started, outcome.exit_code);
                 self.note = Some(outcome.note).filter(|note| !note.is_empty());
                 self.outcome_digest = Some(said.digest());
+                let value = outcome.value.filter(|_| !entry.deleted);
+                self.value = value.and_then(|text| serde_json::from_str(&text).ok());
                 outcome.ran.into_iter().for_each(|ran| self.show_run(*ran));
                 let age_ms =
                     wall_ms.saturating_sub(book.local_ms(entry.worker, said.statement.time_ms));

@@ -209,6 +209,9 @@ pub struct Outcome {
     /// Only in a pool's outcome.
     #[n(13)]
     pub ran_on: Option<Box<RanOn>>,
+    /// What a Python function returned, as JSON. Only a success has one.
+    #[n(14)]
+    pub value: Option<Box<str>>,
 }
 
 /// From a task's spawn until its last process was gone, on the clock of the worker's machine.
@@ -365,6 +368,7 @@ impl Outcome {
             ran,
             sources,
             ran_on: None,
+            value: None,
         }
     }
 

@@ -18,6 +18,8 @@ pub const MAX_REQUEST_BYTES: usize = 200 * KIB;
 pub const MAX_NAME_BYTES: usize = 256;
 /// An archive up to this size travels inside its request or outcome.
 pub const MAX_INLINE_BYTES: usize = 96 * KIB;
+/// The JSON of a function's value, inside its outcome. A longer one is a file of the result.
+pub const MAX_VALUE_BYTES: usize = 8 * KIB;
 /// The unit whose hash is signed.
 pub const CHUNK_BYTES: usize = 4096 * KIB;
 /// The unit that is sealed, sent and asked for again.

@@ -159,7 +159,7 @@ pub async fn print(
         }
         _ => {
             while_moving(
-                client.logs(job.request, false, sink),
+                client.logs(job.request, false, &mut sink),
                 job.worker_address,
                 &last_progress,
                 stop,
@@ -167,6 +167,11 @@ pub async fn print(
             .await
         }
     };
+    let value = job.value.as_ref().filter(|it| !it.is_null());
+    let printed = printed.and_then(|()| match value {
+        Some(value) => Ok(sink(Stream::Stdout, format!("{value}\n").as_bytes())?),
+        None => Ok(()),
+    });
     if printed.is_ok() && !is_cut_short && job.is_only_output() && saved.is_none() {
         client.collected(job.job);
     }

@@ -48,10 +48,14 @@ impl Channel {
         if message.len() <= MAX_MESSAGE_BYTES / 2 {
             return self.try_send(message);
         }
-        let mut file = File::from(memfd_create("sealrun-message", MemfdFlags::CLOEXEC)?);
+        let mut file = memory_file()?;
         file.write_all(message)?;
         file.rewind()?;
         self.send_files(&[0], &[file.as_fd()], SendFlags::DONTWAIT)
+    }
+
+    pub fn try_send_files(&self, files: &[BorrowedFd]) -> io::Result<()> {
+        self.send_files(&[0], files, SendFlags::DONTWAIT)
     }
 
     /// Like [`Self::receive`].
@@ -95,7 +99,7 @@ impl Channel {
     }
 
     fn send_files(&self, message: &[u8], files: &[BorrowedFd], flags: SendFlags) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(files));
         net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL | flags)?;
@@ -143,6 +147,10 @@ impl AsFd for Channel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }
+}
+
+pub fn memory_file() -> io::Result<File> {
+    Ok(memfd_create("sealrun-message", MemfdFlags::CLOEXEC)?.into())
 }
 
 /// Readable from when it is rung until it is cleared.

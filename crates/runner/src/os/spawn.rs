@@ -21,7 +21,7 @@ use crate::verdict::Status;
 
 /// Nine such tasks weigh as much as one thread of a worker. With more, a sweep would all but stop
 /// beside a long job that uses every core.
-const YIELDING_NICE: i32 = 10;
+pub const YIELDING_NICE: i32 = 10;
 /// `pkill sealrun` must miss it, since a shim takes SIGTERM for a shutdown.
 const SHIM_NAME: &CStr = c"job-shim";
 const STACK_BYTES: usize = 16 * 1024;
@@ -63,6 +63,8 @@ pub struct Command<'a> {
     /// Each is `NAME=value`.
     pub env: Vec<String>,
     pub dir: &'a Path,
+    /// In place of `/dev/null`.
+    pub input: Option<BorrowedFd<'a>>,
     /// Standard output and error.
     pub outputs: [OwnedFd; 2],
     /// The Landlock rules that the task is put under.
@@ -93,6 +95,7 @@ struct Plan {
     dir: CString,
     /// Open in the child's own table of descriptors.
     outputs: [RawFd; 2],
+    input: Option<RawFd>,
     rules: Option<RawFd>,
     nice: Option<i32>,
     file_bytes: Option<libc::rlimit64>,
@@ -118,6 +121,7 @@ impl Process {
             env: StringList::new(command.env)?,
             dir: CString::new(command.dir.as_os_str().as_bytes())?,
             outputs: command.outputs.each_ref().map(AsRawFd::as_raw_fd),
+            input: command.input.map(|input| input.as_raw_fd()),
             rules: command.rules.map(|rules| rules.as_raw_fd()),
             nice: command
                 .yields
@@ -183,6 +187,15 @@ impl Process {
         !self.reaped && pid == self.pid
     }
 
+    pub(super) fn pid(&self) -> Option<Pid> {
+        (!self.reaped).then_some(self.pid)
+    }
+
+    /// For one that is known to have called exec, and is reaped elsewhere.
+    pub(super) fn forget(mut self) {
+        self.reaped = true;
+    }
+
     fn plan(&self) -> &Plan {
         // SAFETY: it lives until `drop`, and nobody has a unique reference to it.
         unsafe { self.plan.as_ref() }
@@ -233,6 +246,9 @@ fn exec(plan: &Plan) -> Result<usize, Errno> {
         }
         // A script's `kill 0` must not reach the shim.
         syscall!(Sysno::setpgid, 0, 0)?;
+        if let Some(input) = plan.input {
+            syscall!(Sysno::dup3, input, 0, 0)?;
+        }
         syscall!(Sysno::dup3, plan.outputs[0], 1, 0)?;
         syscall!(Sysno::dup3, plan.outputs[1], 2, 0)?;
         syscall!(Sysno::chdir, plan.dir.as_ptr())?;

@@ -43,6 +43,10 @@ impl Covers {
         }
     }
 
+    pub fn add(&mut self, path: Option<PathBuf>) {
+        self.paths.extend(path.filter(|it| !self.paths.contains(it)));
+    }
+
     pub fn contents(&self) -> Option<Hash> {
         self.approved.map(|it| it.contents)
     }

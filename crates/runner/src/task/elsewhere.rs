@@ -34,6 +34,7 @@ fn without_command(Definition { info, digest, .. }: &Definition) -> Option<Task>
         readers: info.readers.clone(),
         description: info.description.clone(),
         command: Vec::new(),
+        function: None,
         env: Default::default(),
         params: params.collect::<Option<_>>()?,
         outputs: Vec::new(),

@@ -3,6 +3,7 @@
 mod covers;
 mod daemons;
 mod elsewhere;
+mod function;
 mod needs;
 mod param;
 mod template;
@@ -22,6 +23,7 @@ use serde::Deserialize;
 use crate::verdict::EndRules;
 use covers::Covers;
 pub(crate) use covers::Seen;
+pub(crate) use function::Function;
 pub use needs::Resources;
 pub use param::ValueError;
 use param::{Param, Scalar};
@@ -58,7 +60,9 @@ pub struct Task {
     /// Who else may read a job that names no readers itself.
     pub readers: Vec<Reader>,
     description: String,
+    /// For a function, only its interpreter.
     command: Vec<Template>,
+    function: Option<Function>,
     env: BTreeMap<String, Template>,
     params: BTreeMap<String, Param>,
     outputs: Vec<Template>,
@@ -132,6 +136,8 @@ pub struct Launch {
     /// The most that it may take, where its slot has a cgroup.
     #[n(21)]
     pub(crate) memory_bytes: Option<u64>,
+    #[n(30)]
+    pub(crate) function: Option<Box<Function>>,
 }
 
 /// Why a job's parameters do not fit its task.
@@ -161,6 +167,12 @@ impl Tasks {
     /// Reads the files that the tasks cover. Says which tasks' jobs must wait, and why.
     pub fn approve_covers(&mut self) -> Vec<String> {
         let approve = |(name, task): (&String, &mut Task)| {
+            if let Some(function) = &mut task.function {
+                match function.find(&task.command[0].fill(&[].into()), &task.env) {
+                    Ok(file) => task.covers.add(file),
+                    Err(why) => return Some(format!("task {name} cannot start: {why}")),
+                }
+            }
             let error = task.covers.approve().err()?;
             Some(format!("task {name} waits for a reload, as its `covers` cannot be read: {error}"))
         };
@@ -270,6 +282,8 @@ impl Task {
             // A list has limits of its own.
             bytes += args[first..].iter().take(2).map(String::len).sum::<usize>();
         }
+        let call = |it: &Function| Box::new(it.with_params(&self.params, &values, &mut args));
+        let function = self.function.as_ref().map(call);
         let env = self.env.iter().filter(|(_, value)| !value.is_left_out(&values));
         let env: Vec<_> = env.map(|(k, v)| format!("{k}={}", v.fill(&values))).collect();
         let outputs = self.outputs.iter().filter_map(|output| output.fill_pattern(&values));
@@ -283,6 +297,7 @@ impl Task {
             job,
             has_inputs: !input_files.is_empty(),
             args,
+            function,
             env,
             input_files,
             timeout: self.timeout,
@@ -343,7 +358,11 @@ impl Task {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Definition {
+    #[serde(default)]
     command: Vec<String>,
+    python: Option<String>,
+    interpreter: Option<String>,
+    warm: Option<Scalar>,
     #[serde(default)]
     description: String,
     #[serde(default)]
@@ -400,6 +419,7 @@ impl TryFrom<Definition> for Task {
             param.info.name.clone_from(name);
         }
         written.env.entry("PATH".into()).or_insert_with(|| DEFAULT_PATH.into());
+        let function = Function::take_from(&mut written)?;
         let timeout = duration("timeout", written.timeout)?;
         // A limit that nobody chose must not spoil a reagent.
         let stops_at_limit = written.max_output.is_some() || !written.require_key;
@@ -420,7 +440,11 @@ impl TryFrom<Definition> for Task {
         if !flags.is_empty() || !written.outputs.is_empty() {
             behaviour.extend(codec::encode(&(flags, &written.outputs)));
         }
+        if let Some(function) = &function {
+            behaviour.extend(codec::encode(&(&function.target, function.warm.is_some())));
+        }
         Ok(Self {
+            function,
             digest: Hash::labelled("sealrun/1/task", &[&behaviour]),
             outputs: template::outputs(&written.outputs, &written.params)?,
             linger: duration("linger", written.linger)?,

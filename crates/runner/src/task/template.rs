@@ -61,10 +61,11 @@ pub fn env(
     let parse = |(name, value): (&String, &String)| {
         let template = Template::parse(value, params)?;
         template.refuse_lists(params)?;
-        let has_value = template.0.iter().any(|piece| !matches!(piece, Piece::Text(_)));
         match name.as_str() {
             "SEALRUN_JOB_ID" | "SEALRUN_OUT" => Err(format!("the worker sets {name} itself")),
-            "PATH" if has_value => Err("a parameter in PATH would choose the program".into()),
+            "PATH" if template.has_value() => {
+                Err("a parameter in PATH would choose the program".into())
+            }
             _ if !is_name(name) => Err(format!("{name:?} is not the name of a variable")),
             _ => Ok((name.clone(), template)),
         }
@@ -101,6 +102,10 @@ impl Piece {
 }
 
 impl Template {
+    pub fn has_value(&self) -> bool {
+        self.0.iter().any(|piece| !matches!(piece, Piece::Text(_)))
+    }
+
     pub fn fill(&self, values: &Values) -> String {
         self.0.iter().filter_map(|piece| piece.text(values)).collect()
     }

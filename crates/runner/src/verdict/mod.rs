@@ -129,6 +129,13 @@ impl Verdict {
         });
     }
 
+    /// For a function, once all its processes are gone. Without a value, it has not succeeded.
+    pub fn handle_value(&mut self, read: impl FnOnce() -> Result<String, String>) {
+        if self.end == Some(End::Exited(0)) {
+            self.remarks.value = read().map_err(|why| self.remarks.fail(why)).ok();
+        }
+    }
+
     /// A process has ended that nothing in the task waited for, so only the shim sees how.
     pub fn handle_helper_exit(&mut self, orphan: Orphan, status: Status, now: Duration) {
         let (weight, name) = (self.orphans.handle_end(&orphan, status, now), orphan.name);

@@ -47,6 +47,7 @@ impl<D: Disk> Worker<D> {
         let mut outcome = outcome_of(end, active.cancelled.as_deref());
         outcome.definition = (outcome.started != Some(false)).then(|| active.definition());
         outcome.ran = ran.filter(|_| outcome.started == Some(true)).map(Box::new);
+        outcome.value = remarks.value.map(Into::into);
         outcome.sources = outcome.definition.and_then(|_| active.sources.clone());
         if oversize {
             outcome.limit = self.config.tasks.get(active.task()).map(|task| task.max_output());
@@ -233,6 +234,7 @@ impl<D: Disk> Worker<D> {
     /// Records the job's one outcome.
     pub(super) fn record_outcome(&mut self, job: JobId, outcome: Outcome) -> Result {
         let mut outcome = Outcome { key_scope: self.key_scope(job)?, ..outcome };
+        outcome.value.take_if(|_| outcome.state != State::Succeeded);
         if outcome.started == Some(false) {
             if outcome.key_scope == Some(KeyScope::User)
                 && self.consumes(job)

@@ -1,0 +1,277 @@
+"""A `concurrent.futures.Executor` whose calls are jobs."""
+
+from __future__ import annotations
+
+import atexit
+import concurrent.futures
+import json
+import shutil
+import sys
+import tempfile
+import time
+from collections import deque
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from contextlib import suppress
+from itertools import count, islice
+from pathlib import Path
+from threading import Lock, Thread
+from typing import Any
+
+from . import _native, _operations
+from ._errors import Error, JobError, translated
+from ._operations import BaseClient, Folder
+from ._types import Job, Priority, Spec, parse_job
+from ._values import as_file, has_files, restored
+
+# Work for the executor's thread. It is resumed once the call that it yields has finished.
+_Steps = Generator[_native.Call, None, None]
+# The token that only wakes that thread.
+_NEWS = 0
+# With more in one save, the first jobs would wait for the last ones' inputs.
+_MOST_AT_ONCE = 500
+
+
+class Future(concurrent.futures.Future[Any]):
+    """The value of one job."""
+
+    request: str | None = None
+    """Its ID, once it is saved."""
+    job: Job | None = None
+    """Set once it has ended."""
+
+    def __init__(self, executor: Executor, spec: Any, inputs: dict[str, Path]) -> None:
+        super().__init__()
+        self._executor, self._spec, self._inputs = executor, spec, inputs
+
+    def cancel(self) -> bool:
+        """Cancels the job, which may have started or even finished.
+
+        `concurrent.futures.wait` returns once the worker has said which: see `job.started`.
+        """
+        if not super().cancel():
+            return False
+        self._executor._tell(self._executor._cancelled, self)
+        return True
+
+
+class RemoteTraceback(Exception):
+    """A failed job's standard error, as the cause of its exception."""
+
+
+class Executor(concurrent.futures.Executor):
+    """Calls the Python functions that a worker or a pool has approved. Each call is a new job."""
+
+    def __init__(
+        self, worker: str, *, home: Folder | None = None, priority: Priority = "normal"
+    ) -> None:
+        self._worker, self._priority = worker, priority
+        self._client = BaseClient(home)
+        self._folder = Path(tempfile.mkdtemp(prefix="sealrun-"))
+        self._numbers = count(_NEWS + 1)
+        self._completions = _native.Completions()
+        self._lock = Lock()
+        self._is_shut_down = False
+        # Other threads add to these.
+        self._unsent: deque[Future] = deque()
+        self._cancelled: deque[Future] = deque()
+        self._open: set[Future] = set()
+        # Only the executor's thread uses these.
+        self._waiting: dict[int, _Steps] = {}
+        self._is_saving = False
+        self._texts: dict[str, set[str]] | None = None
+        self._thread = Thread(target=self._serve, name="sealrun-executor", daemon=True)
+        self._thread.start()
+        atexit.register(self.shutdown)
+
+    def submit(self, task: str, /, **params: Any) -> Future:  # type: ignore[override]
+        """Returns at once. A file parameter takes a path, a URL, bytes or a NumPy array.
+
+        The future raises `Failed`, `Refused` or another `JobError` unless the job succeeds.
+        """
+        if not isinstance(task, str):
+            raise TypeError(f"give the name of an approved task, since no code is sent: {task!r}")
+        with self._lock:
+            if self._is_shut_down:
+                raise RuntimeError("cannot schedule new futures after shutdown")
+            stems = {name: self._folder / str(next(self._numbers)) for name in params}
+            inputs = {name: as_file(value, stems[name]) for name, value in params.items()}
+            files = {name: path for name, path in inputs.items() if path}
+            spec = Spec(self._worker, task, params | files, again=True, priority=self._priority)
+            # The script may change its working folder before the job is saved.
+            future = Future(self, (_operations._spec(spec), Path.cwd()), files)
+            self._open.add(future)
+        self._tell(self._unsent, future)
+        return future
+
+    def map(  # type: ignore[override]
+        self,
+        task: str,
+        calls: Iterable[Mapping[str, Any]],
+        /,
+        *,
+        timeout: float | None = None,
+        buffersize: int = 2000,
+    ) -> Iterator[Any]:
+        """Gives the values in order, with at most `buffersize` jobs ahead of the reader.
+
+        Those are cancelled if one fails, or if the reader stops.
+        """
+        if buffersize < 1:
+            raise ValueError("buffersize must be at least 1")
+        end = None if timeout is None else time.monotonic() + timeout
+        futures = (self.submit(task, **params) for params in calls)
+        ahead = deque(islice(futures, buffersize))
+
+        def values() -> Iterator[Any]:
+            try:
+                while ahead:
+                    value = ahead[0].result(end and end - time.monotonic())
+                    ahead.popleft()
+                    ahead.extend(islice(futures, 1))
+                    yield value
+            finally:
+                for future in ahead:
+                    future.cancel()
+
+        return values()
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        """With `wait`, it returns once every job has ended, the cancelled ones too."""
+        with self._lock:
+            self._is_shut_down = True
+            unwanted = list(self._open) if cancel_futures else []
+        for future in unwanted:
+            future.cancel()
+        self._completions.add(_NEWS)
+        if wait:
+            # After Ctrl-C, the program must be able to leave its jobs.
+            atexit.unregister(self.shutdown)
+            self._thread.join()
+
+    def _tell(self, queue: deque[Future], future: Future) -> None:
+        queue.append(future)
+        self._completions.add(_NEWS)
+
+    def _serve(self) -> None:
+        while self._open or not self._is_shut_down:
+            for token in self._completions.take():
+                if token != _NEWS:
+                    self._resume(self._waiting.pop(token))
+            if self._cancelled:
+                self._resume(self._cancel(_take(self._cancelled, len(self._cancelled))))
+            while self._unsent and not self._is_saving:
+                self._resume(self._send(_take(self._unsent, _MOST_AT_ONCE)))
+        self._client.close()
+        shutil.rmtree(self._folder)
+
+    def _resume(self, steps: _Steps) -> None:
+        if call := next(steps, None):
+            self._waiting[token := next(self._numbers)] = steps
+            call.report_to(self._completions, token)
+
+    def _send(self, futures: list[Future]) -> _Steps:
+        """One save at a time, so that the calls which come meanwhile share the next."""
+        self._is_saving = True
+        try:
+            with translated():
+                if self._texts is None and any(future._inputs for future in futures):
+                    asked = _operations.worker(self._client, self._worker)
+                    yield asked.call
+                    self._texts = {
+                        task.name: {param.name for param in task.params if param.type != "file"}
+                        for task in asked.finish(asked.call.result()).tasks
+                    }
+                futures = [future for future in futures if self._is_wanted(future)]
+                call = self._client._native.save_each([future._spec for future in futures])
+                yield call
+                answers = json.loads(call.result()[0])
+        except Exception as error:
+            for future in futures:
+                self._end(future, error=error)
+            return
+        finally:
+            self._is_saving = False
+        for future, answer in zip(futures, answers, strict=True):
+            if "Err" in answer:
+                self._end(future, error=_refusal(*answer["Err"]))
+                continue
+            future.request = answer["Ok"]
+            if future.cancelled():
+                self._tell(self._cancelled, future)
+        yield from self._follow({future.request: future for future in futures if future.request})
+
+    def _is_wanted(self, future: Future) -> bool:
+        """Ends one that is not."""
+        if future.cancelled():
+            self._end(future)
+        # The task would get the name of a temporary file.
+        elif texts := (self._texts or {}).get(future._spec[0][1], set()) & future._inputs.keys():
+            self._end(future, error=TypeError(f"parameter {min(texts)!r} takes no bytes or array"))
+        return future in self._open
+
+    def _follow(self, futures: dict[str, Future]) -> _Steps:
+        try:
+            with translated():
+                feed = self._client._native.endings(list(futures), None)
+                while futures:
+                    yield (call := feed.next())
+                    if not (items := call.result()):
+                        raise Error("the executor has lost track of the job, which may still run")
+                    for item in items:
+                        job = parse_job(json.loads(item))
+                        self._resume(self._deliver(futures.pop(job.request), job))
+        except Exception as error:
+            for future in futures.values():
+                self._end(future, error=error)
+
+    def _deliver(self, future: Future, job: Job) -> _Steps:
+        future.job = job
+        try:
+            with translated():
+                value = _operations._handed_over(self._client, job).check().value
+                if has_files(value) and not future.cancelled():
+                    with tempfile.TemporaryDirectory(dir=self._folder) as folder:
+                        only = ["sealrun-value*"]
+                        yield (call := self._client._native.fetch(job.request, folder, only))
+                        call.result()
+                        value = restored(value, Path(folder))
+        except Exception as error:
+            if isinstance(error, JobError) and job.stderr:
+                error.__cause__ = RemoteTraceback(f"\n{job.stderr}")
+            self._end(future, error=error)
+        else:
+            self._end(future, value)
+
+    def _cancel(self, futures: list[Future]) -> _Steps:
+        ids = {future.request for future in futures if future.request and future in self._open}
+        if not ids:
+            return
+        try:
+            with translated():
+                yield (call := self._client._native.cancel_many(list(ids), False, False, None))
+                call.result()
+        except Error as error:
+            # Their futures still wait for the jobs' true ends.
+            print(f"sealrun: cannot cancel {len(ids)} jobs: {error}", file=sys.stderr)
+
+    def _end(self, future: Future, value: Any = None, error: Exception | None = None) -> None:
+        if future not in self._open:
+            return
+        for path in future._inputs.values():
+            with suppress(OSError):
+                path.unlink()
+        future._spec = None
+        if future.set_running_or_notify_cancel():
+            future.set_exception(error) if error else future.set_result(value)
+        with self._lock:
+            self._open.remove(future)
+
+
+def _take(queue: deque[Future], most: int) -> list[Future]:
+    return [queue.popleft() for _ in range(min(most, len(queue)))]
+
+
+def _refusal(code: str, message: str) -> Error:
+    error = Error(message)
+    error.code = code
+    return error

@@ -1,0 +1,309 @@
+"""Tasks that call a Python function, and the executor."""
+
+import concurrent.futures
+import gzip
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from itertools import count
+from pathlib import Path
+
+import numpy
+import pytest
+
+import sealrun
+
+MODULE = """
+import atexit, ctypes, gzip, os, random, subprocess, sys, tempfile, threading, time
+import numpy
+
+IMPORTER = os.getpid()
+AT_IMPORT = [name for name in os.environ if name in ("SEALRUN_OUT", "SEALRUN_JOB_ID")]
+generators = numpy.random.default_rng(), numpy.random.RandomState(), random.Random()
+generators[1].standard_normal()
+tempfile.gettempdir()
+left = []
+
+
+def do(code, data=None):
+    scope = {**globals(), "data": data}
+    exec(code, scope)
+    return scope.get("value")
+
+
+def typed(n, x, flag, parts, name="unnamed"):
+    return [n, x, flag, [part.read_text() for part in parts], name]
+"""
+CODE = 'params.code = { type = "string" }\nparams.data = { type = "file", optional = true }\n'
+NAMES = count()
+
+
+@pytest.fixture
+def task(cluster, tmp_path):
+    """Approves a function in a module of its own, and returns the task's name."""
+    settings = Path(cluster.worker_dir, "worker.toml")
+    before = settings.read_text()
+
+    def approve(more="", text=MODULE, function="do", params=CODE):
+        name = f"module{next(NAMES)}"
+        if text is not None:
+            (tmp_path / f"{name}.py").write_text(text)
+        with settings.open("a") as file:
+            file.write(f'[tasks.{name}]\npython = "{name}:{function}"\n{params}{more}\n')
+            file.write(f'interpreter = "{sys.executable}"\nenv.PYTHONPATH = "{tmp_path}"\n')
+        cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
+        return name
+
+    yield approve
+    settings.write_text(before)
+    cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
+
+
+@pytest.fixture
+def executor(home):
+    with sealrun.Executor("lab", home=home) as executor:
+        yield executor
+
+
+def until(holds):
+    deadline = time.monotonic() + 60
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def has_ended(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1].startswith("Z")
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def failure(future):
+    error = future.exception(60)
+    assert isinstance(error, sealrun.Failed), error
+    assert error.job.value is None
+    return f"{error} {error.job.stderr}"
+
+
+def test_jobs_share_an_import_and_nothing_else(task, executor):
+    code = """
+left.append(1)
+value = dict(
+    importer=IMPORTER, pid=os.getpid(), calls=len(left), at_import=AT_IMPORT,
+    job=os.environ["SEALRUN_JOB_ID"], threads=os.environ["OMP_NUM_THREADS"],
+    in_place=[os.getcwd(), tempfile.gettempdir()] == [*map(os.getenv, ["SEALRUN_OUT", "TMPDIR"])],
+    drawn=[generators[0].random(), generators[1].standard_normal(), generators[2].random(),
+           numpy.random.random(), random.random()],
+)"""
+    name = task("slots = 2")
+    futures = [executor.submit(name, code=code) for _ in range(200)]
+    values = [future.result(60) for future in futures]
+    assert [value["job"] for value in values] == [future.job.job for future in futures]
+    assert len({value["importer"] for value in values}) <= 64
+    assert len({value["pid"] for value in values}) == 200
+    assert len({number for value in values for number in value["drawn"]}) == 1000
+    same = {"calls": 1, "at_import": [], "threads": "1", "in_place": True}
+    assert all(value | same == value for value in values)
+
+
+def test_two_users_never_share_an_import(task, executor, cluster, tmp_path):
+    name, calls = task(), [{"code": "value = IMPORTER"}] * 30
+    cluster.enrol(tmp_path / "other")
+    with sealrun.Executor("lab", home=tmp_path / "other") as other:
+        mine, theirs = executor.map(name, calls), other.map(name, calls)
+        assert not set(mine) & set(theirs)
+
+
+def test_a_job_cannot_read_its_importer_or_the_worker(task, executor, cluster):
+    name = task()
+    for path in ('f"/proc/{IMPORTER}/mem"', repr(f"{cluster.worker_dir}/worker.toml")):
+        said = failure(executor.submit(name, code=f"open({path})"))
+        assert "PermissionError" in said or "FileNotFoundError" in said
+
+
+def test_parameters_arrive_typed(task, executor, tmp_path):
+    kinds = {"n": '"int"', "x": '"float"', "flag": '"bool"', "parts": '"file", many = true'}
+    kinds["name"] = '"string", optional = true'
+    params = "".join(f"params.{name} = {{ type = {kind} }}\n" for name, kind in kinds.items())
+    name, parts = task(function="typed", params=params), [tmp_path / "b", tmp_path / "a"]
+    for part in parts:
+        part.write_text(part.name)
+    given = {"n": -3, "x": 0.1 + 0.2, "flag": False}
+    one = executor.submit(name, **given, parts=parts[:1], name="-'é\n$(x)")
+    two = executor.submit(name, **given, parts=parts)
+    assert one.result(60) == [-3, 0.1 + 0.2, False, ["b"], "-'é\n$(x)"]
+    assert two.result(60) == [-3, 0.1 + 0.2, False, ["b", "a"], "unnamed"]
+
+
+@pytest.mark.parametrize("side", [3, 1500])
+def test_bytes_arrays_and_long_values_travel_as_files(task, executor, side):
+    tile = numpy.arange(side * side).reshape(side, side)
+    code = "a = numpy.load(data); value = [a.T, {'b': b'\\0'}, a[0, 1], list(range(len(a) * 9))]"
+    future = executor.submit(name := task(), code=code, data=tile)
+    expected, tile[0, 0] = tile.T.copy(), 99
+    array, *rest = future.result(60)
+    assert numpy.array_equal(array, expected)
+    assert rest == [{"b": b"\0"}, 1, list(range(side * 9))]
+    assert executor.submit(name, code="value = data.read_bytes()", data=b"x").result(60) == b"x"
+
+
+def test_a_bad_call_fails_alone_and_says_why(task, executor):
+    name = task("slots = 1")
+    helper = "os.system(f'(while kill -0 {os.getpid()}; do sleep 0.1; done; exit 7) &')"
+    bad = {
+        "1 / 0": "ZeroDivisionError",
+        "ctypes.string_at(0)": "killed by signal 11",
+        "os._exit(0)": "before the function had returned",
+        "sys.exit(3)": "exit code 3",
+        "value = {1, 2}": "a set, which JSON cannot hold",
+        "value = [float('nan')]": "nan, which JSON cannot hold",
+        "value = {1: 2}": "a key that is not text",
+        "value = 2 ** 64": "over 64 bits",
+        "value = numpy.array([object()])": "allow_pickle",
+        "value = []\nfor _ in range(200): value = [value]": "cannot be read as JSON",
+        helper: "sh exited with 7",
+    }
+    pairs = [
+        (executor.submit(name, code=it), executor.submit(name, code="value = 1")) for it in bad
+    ]
+    mistakes = [executor.submit(name, cod="x"), executor.submit(name, code=b"x")]
+    last = executor.submit(name, code="value = 2")
+    for (failed, sound), why in zip(pairs, bad.values(), strict=True):
+        assert why in failure(failed)
+        assert sound.result(60) == 1
+    assert "cod" in str(mistakes[0].exception(60))
+    assert isinstance(mistakes[1].exception(60), TypeError)
+    assert last.result(60) == 2
+
+
+@pytest.mark.parametrize(
+    ("text", "why"),
+    [
+        (None, "has no module"),
+        ("import absent", "No module named 'absent'"),
+        ("", "has no attribute 'do'"),
+        ("raise SystemExit(0)", "before the function had returned"),
+        ("import time; time.sleep(600)", "timeout"),
+        (MODULE + "threading.Timer(600, print).start()", "left the thread"),
+        (MODULE + "subprocess.Popen(['sleep', '600'])", "left a process"),
+    ],
+)
+def test_a_bad_import_says_why(task, executor, text, why):
+    name = task('timeout = "1s"' if why == "timeout" else "", text)
+    assert why in failure(executor.submit(name, code=""))
+
+
+def test_what_a_function_leaves_unfinished_is_finished(task, executor, client, tmp_path):
+    name = task()
+    cases = {
+        "left.append(gzip.open('a', 'wt')); left[0].write('whole')": "a",
+        "threading.Timer(0.2, lambda: open('b', 'w').close()).start()": "b",
+        "atexit.register(lambda: open('c', 'w').close())": "c",
+    }
+    for code, file in cases.items():
+        future = executor.submit(name, code=f"{code}; ctypes.CDLL(None).printf(b'from C')")
+        future.result(60)
+        assert (future.job.files, future.job.stdout) == ([file], "from C")
+        client.fetch(future.job, tmp_path / file)
+    assert gzip.decompress((tmp_path / "a/a").read_bytes()) == b"whole"
+
+
+def test_numpys_threads_work_in_a_fork(task, executor):
+    name = task(
+        'env.OMP_NUM_THREADS = "2"', MODULE + "numpy.ones((600, 600)) @ numpy.ones((600, 600))"
+    )
+    code = "value = (numpy.ones((600, 600)) @ numpy.ones((600, 600))).sum()"
+    assert list(executor.map(name, [{"code": code}] * 4, timeout=60)) == [600**3] * 4
+
+
+def test_cancel_stops_a_running_job(task, executor, tmp_path):
+    name, begun = task("slots = 1"), tmp_path / "begun"
+    running = executor.submit(name, code=f"open({str(begun)!r}, 'w'); time.sleep(600)")
+    queued = executor.submit(name, code="")
+    until(lambda: begun.exists() and queued.request)
+    for future, started in ((queued, False), (running, True)):
+        assert future.cancel()
+        assert not concurrent.futures.wait([future], 60).not_done
+        assert (future.job.state, future.job.started) == ("cancelled", started)
+    assert executor.submit(name, code="value = 1").result(60) == 1
+
+
+def test_map_reads_only_so_far_ahead(task, executor):
+    numbers = count()
+    values = executor.map(task(), ({"code": f"value = {n}"} for n in numbers), buffersize=5)
+    assert [next(values) for _ in range(20)] == list(range(20))
+    assert next(numbers) == 25
+    values.close()
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_an_idle_importer_ends_and_harms_no_job(task, executor, is_killed):
+    name = task("" if is_killed else 'warm = "1ms"')
+    for _ in range(12):
+        importer = executor.submit(name, code="value = IMPORTER").result(60)
+        if is_killed:
+            os.kill(importer, signal.SIGKILL)
+        until(lambda: has_ended(importer))  # noqa: B023
+
+
+def test_a_changed_module_waits_for_a_reload(task, executor, client, cluster, tmp_path):
+    name = task(text="def do(code): return 'old'")
+    first = executor.submit(name, code="")
+    assert first.result(60) == "old"
+    (tmp_path / f"{name}.py").write_text("def do(code): return 'newer'")
+    second = executor.submit(name, code="")
+    until(lambda: second.request and "has changed" in (client.attach(second.request).waiting or ""))
+    cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
+    assert second.result(60) == "newer"
+    assert second.job.definition != first.job.definition
+
+
+def test_a_reagents_function_runs_where_it_was_imported(task, cluster, home):
+    name = task(
+        "require_key = true",
+        MODULE + "threading.Thread(target=time.sleep, args=[600], daemon=True).start()",
+    )
+    command = [
+        "run",
+        "lab",
+        name,
+        "code=value = [IMPORTER == os.getpid(), 2 ** 64 - 1]",
+        "--key",
+        "FC1",
+    ]
+    assert json.loads(cluster.cli(*command, "--json", home=home))["value"] == [True, 2**64 - 1]
+    assert cluster.cli(*command, home=home) == "[true,18446744073709551615]"
+
+
+def test_a_call_outlives_its_workers_process(task, executor, cluster, tmp_path):
+    starts, gate = tmp_path / "starts", tmp_path / "gate"
+    code = f"""
+with open({str(starts)!r}, "a") as log: log.write("x")
+while not os.path.exists({str(gate)!r}): time.sleep(0.02)
+value = 7"""
+    future = executor.submit(task(), code=code)
+    until(starts.exists)
+    os.kill(worker := cluster.worker_pid, signal.SIGKILL)
+    until(lambda: has_ended(worker))
+    gate.touch()
+    assert future.result(60) == 7
+    assert starts.read_text() == "x"
+
+
+def test_the_example(task, cluster, home):
+    example = Path(__file__).parents[2] / "examples/functions"
+    text = (example / "worker-tasks.toml").read_text()
+    with Path(cluster.worker_dir, "worker.toml").open("a") as file:
+        file.write(
+            text.replace("/opt/env/bin/python", sys.executable).replace("/opt/lab", str(example))
+        )
+    cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
+    command, env = (
+        [sys.executable, example / "run.py", "lab"],
+        os.environ | {"SEALRUN_HOME": str(home)},
+    )
+    assert "bright pixels" in subprocess.check_output(command, env=env, text=True, timeout=120)
