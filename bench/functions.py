@@ -59,7 +59,10 @@ def tasks(rig: Rig) -> str:
 
 
 def one_worker(rig: Rig, slots: int) -> sealrun.Executor:
-    rig.add_worker("w", rig.add_user(), tasks=tasks(rig), slots=slots)
+    rig.add_worker("w", rig.add_user(), tasks=tasks(rig))
+    settings = rig.dir / "w/worker.toml"
+    settings.write_text(f"slots = {slots}\n{settings.read_text()}")
+    rig.kill("w"), rig.start_worker("w"), rig.cli("tasks", "w")
     return sealrun.Executor("w", home=rig.dir / "alice")
 
 

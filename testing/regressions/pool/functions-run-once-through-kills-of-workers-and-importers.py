@@ -3,8 +3,6 @@
 Each call notes its start outside the worker. None starts twice, and each success has its own value.
 """
 
-import random
-
 import sealrun
 from pools import *
 

@@ -149,6 +149,12 @@ fn other_braces_are_left_alone() {
 fn a_bad_definition_names_its_cause() {
     for (text, cause) in [
         ("command = []", "must start with a program"),
+        ("command = ['p']\npython = 'm:f'", "either a `command`"),
+        ("command = ['p']\nwarm = '1m'", "only with `python`"),
+        ("python = 'm.py'", "module:function"),
+        ("python = 'm:f'\nwarm = '1m'\nrequire_key = true", "never `warm`"),
+        ("python = 'm:f'\nparams.a-b.type = 'int'", "cannot have a `-`"),
+        ("python = 'm:f'\nenv.PYTHONPATH = '{x}'\nparams.x.type = 'string'", "choose the module"),
         ("command = ['./run']", "full path"),
         ("command = ['p', '{smaple}']", "{smaple} is not a parameter"),
         ("command = ['{x}']\nparams.x.type = 'string'", "cannot choose the program"),
@@ -191,6 +197,10 @@ fn the_digest_follows_behaviour_only() {
     }
     assert_ne!(digest(""), task(&SEQUENCE.replace("0.5", "0.6")).digest());
     assert_ne!(digest(""), task(&SEQUENCE.replace("--cycles", "-c")).digest());
+    let functions = ["python = 'm:f'", "python = 'm:g'", "python = 'm:f'\nwarm = false"];
+    let digests =
+        functions.into_iter().chain(["command = ['python3']"]).map(|it| task(it).digest());
+    assert_eq!(BTreeSet::from_iter(digests).len(), 4);
 }
 
 #[test]
