@@ -50,10 +50,7 @@ impl Function {
             }
             (None, false) if interpreter.is_none() && written.warm.is_none() => Ok(None),
             (None, false) => Err("`interpreter` and `warm` go only with `python`".into()),
-            _ => {
-                Err("a task needs either a `command` that starts with a program, or `python`"
-                    .into())
-            }
+            _ => Err("give either `python` or a `command`, which must start with a program".into()),
         }
     }
 

@@ -149,7 +149,7 @@ fn other_braces_are_left_alone() {
 fn a_bad_definition_names_its_cause() {
     for (text, cause) in [
         ("command = []", "must start with a program"),
-        ("command = ['p']\npython = 'm:f'", "either a `command`"),
+        ("command = ['p']\npython = 'm:f'", "either `python` or"),
         ("command = ['p']\nwarm = '1m'", "only with `python`"),
         ("python = 'm.py'", "module:function"),
         ("python = 'm:f'\nwarm = '1m'\nrequire_key = true", "never `warm`"),
