@@ -112,7 +112,9 @@ fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
         let mut job = JobId::default();
         job.0[..size_of::<usize>()].copy_from_slice(&number.to_le_bytes());
         let params = [("id".into(), number.to_string())].into();
-        runner.launch(task.launch(job, &params).expect("the parameter is valid"));
+        let mut launch = task.launch(job, &params).expect("the parameter is valid");
+        launch.yields = true;
+        runner.launch(launch);
     };
     let (mut waiting, mut uncommitted) = (0..share, VecDeque::new());
     waiting.by_ref().take(options.window).for_each(launch);

@@ -4,7 +4,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{
+    AtFlags, CWD, IFlags, StatxAttributes, StatxFlags, ioctl_getflags, ioctl_setflags, statx,
+};
 use sealrun_protocol::Hash;
 
 /// Tells whether a worker can see the processes that an earlier one started in this folder.
@@ -22,4 +24,11 @@ pub fn is_mount_point(dir: &Path) -> io::Result<bool> {
     let found = statx(CWD, dir, AtFlags::empty(), StatxFlags::empty())?;
     Ok(found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
         || dir.metadata()?.dev() != dir.join("..").metadata()?.dev())
+}
+
+/// Has ext4 give each new folder in this one a part of the disk to itself, as `chattr +T` does.
+/// Other file systems refuse.
+pub fn spread_subfolders(dir: &Path) -> io::Result<()> {
+    let dir = fs::File::open(dir)?;
+    Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::TOPDIR)?)
 }

@@ -18,9 +18,7 @@ pub struct WriteCheck {
 impl WriteCheck {
     pub fn new(disk: Disk, scratch: PathBuf) -> Self {
         let scratch = Some(scratch).filter(|it| it.parent().is_some_and(|up| disk.shows(up)));
-        let mut this = Self { disk, probe: None, scratch };
-        this.clear(false);
-        this
+        Self { disk, probe: None, scratch }
     }
 
     /// Keeps earlier failures from spoiling the next job. Without a probe that takes a sync, so

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use sealrun_runner::{End, Finished, Output, Remarks};
+use sealrun_runner::{End, Finished, Output, Remarks, Task};
 
 use crate::rig::{self, Rig, STUBBORN, alive, job, until};
 
@@ -21,6 +21,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_late_write_reaches_no_other_job,
         a_folder_that_a_service_holds_is_never_handed_on,
         no_folder_serves_two_jobs,
+        a_sweep_leaves_no_folder_and_misses_no_file,
+        slots_are_spread_over_a_disk_that_can,
         home_and_scratch_are_private_and_no_part_of_the_result,
         a_reagents_scratch_is_kept,
         declared_outputs_must_exist,
@@ -229,6 +231,36 @@ fn no_folder_serves_two_jobs() {
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
     assert_eq!(seen.len(), 80);
+}
+
+fn a_sweep_leaves_no_folder_and_misses_no_file() {
+    let rig = Rig::new(1);
+    let script = "ls ../.. | wc -l; ls /proc/self/fd | wc -l; case $0 in *7) echo $0 >file;; esac";
+    let task = format!("command = ['sh', '-c', {script:?}, '{{n}}']\nparams.n.type = 'int'");
+    let task: Task = toml::from_str(&task).unwrap();
+    for n in 0..100 {
+        let mut launch = task.launch(job(n), &[("n".into(), n.to_string())].into()).unwrap();
+        launch.yields = true;
+        rig.runner.launch(launch);
+    }
+    for n in 0..100 {
+        let done = rig.next();
+        assert_eq!((&done.end, rig::logs(&done.output).0.as_str()), (&End::Exited(0), "1\n4\n"));
+        match done.output {
+            Output::Memory { .. } => assert_ne!(n % 10, 7),
+            _ => assert_eq!(fs::read_to_string(out(&done).join("file")).unwrap(), format!("{n}\n")),
+        }
+    }
+}
+
+fn slots_are_spread_over_a_disk_that_can() {
+    use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+    let rig = Rig::new(1);
+    let is_top = |dir: &fs::File| ioctl_getflags(dir).is_ok_and(|it| it.contains(IFlags::TOPDIR));
+    let [work, other] =
+        [rig.runner.folder().join("work"), rig.lab()].map(|it| fs::File::open(it).unwrap());
+    let _ = ioctl_getflags(&other).and_then(|it| ioctl_setflags(&other, it | IFlags::TOPDIR));
+    assert_eq!(is_top(&work), is_top(&other));
 }
 
 fn home_and_scratch_are_private_and_no_part_of_the_result() {
