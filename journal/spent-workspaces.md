@@ -30,5 +30,5 @@ workspace at once. The code is `crates/runner/src/shim/spent.rs` in b4be42c8.
 
 Without a journal, ext4 searches past every inode of a group that was freed in the last minutes. `chattr +T` on `work/` would give each slot a group of its own, at no cost
 for each job. It showed no gain: 18.2 s with it and 16.5 without, in one run each. In the C loop a workspace took 562 and 532 µs of CPU with it, and 560 and 521 without.
-[The patch](spent-workspaces-spreading.patch) stays out, although the trials of giving way had it. See
+So it stayed out, until [more runs showed a large gain](what-a-start-costs.md). The trials of giving way had it. See
 [the earlier trial](starts-without-a-semaphore.md#with-cheaper-jobs-and-no-throttle).
