@@ -4,6 +4,9 @@
 //! *in force*, and its jobs are cancelled together. A member stays here until its job is over, since
 //! its request may arrive later, or its start may be taken back.
 //!
+//! A set can also arrive after a member's answer, and no request then follows it. An answer that
+//! needs no record of its own is therefore noted here, or that member's key would be held for a week.
+//!
 //! Compaction carries none of these records, because a set lasts no longer than retention.
 
 use super::record;
@@ -14,13 +17,15 @@ use sealrun_protocol::{
     coordinator::Family,
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
 /// For one user. Beyond either, their oldest set ends early.
 const MAX_SETS: usize = 64;
 const MAX_MEMBERS: usize = 1 << 22;
+/// Beyond this, the oldest is forgotten.
+const MAX_ANSWERED: usize = 1 << 17;
 
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -28,13 +33,18 @@ pub enum Record {
     /// Its user, and the time by which every request that it names has expired.
     #[n(0)]
     Part(#[n(0)] Address, #[n(1)] u64, #[n(2)] Part),
-    /// This member has been dealt with, and will have no outcome of its own.
+    /// This request has been dealt with, and will have no outcome of its own.
     #[n(1)]
     Answered(#[n(0)] JobId),
 }
 
 #[derive(Default)]
-pub struct CancelSets(BTreeMap<(Address, Hash), Set>);
+pub struct CancelSets {
+    sets: BTreeMap<(Address, Hash), Set>,
+    /// The requests that were given a final answer which needs no record, and their order.
+    answered: BTreeSet<JobId>,
+    order: VecDeque<JobId>,
+}
 
 #[derive(Default)]
 struct Set {
@@ -48,8 +58,6 @@ struct Set {
     keys: BTreeSet<(Family, JobId)>,
     /// The members to look at, once it is in force.
     due: Vec<JobId>,
-    /// Those that were given a final answer which needs no record.
-    declared: BTreeSet<JobId>,
 }
 
 /// A member whose job is to be cancelled now, if the worker has it.
@@ -64,8 +72,11 @@ impl CancelSets {
         use record::Record::{Accepted, CancelSet, Requeued, Settled};
         match record {
             CancelSet(Record::Part(user, until_ms, part)) => self.add(*user, *until_ms, part, seq),
-            _ if self.0.is_empty() => {}
-            CancelSet(Record::Answered(job)) => self.remove(*job),
+            CancelSet(Record::Answered(job)) => {
+                self.remember(*job);
+                self.remove(*job);
+            }
+            _ if self.sets.is_empty() => {}
             Accepted(record::Accepted { head, .. }) | Settled(head, _) => self.wake(head.job),
             Requeued(job) => self.wake(*job),
             record => record.ended().into_iter().for_each(|job| self.remove(job)),
@@ -73,17 +84,22 @@ impl CancelSets {
     }
 
     pub fn note_declared(&mut self, job: JobId) {
-        for set in self.0.values_mut().filter(|set| set.members.contains_key(&job)) {
-            set.due.extend(set.declared.insert(job).then_some(job));
+        let is_member = |set: &Set| set.members.contains_key(&job);
+        if self.sets.values().any(is_member) && self.remember(job) {
+            self.sets.values_mut().filter(|set| is_member(set)).for_each(|set| set.due.push(job));
         }
     }
 
+    pub fn is_answered(&self, job: JobId) -> bool {
+        self.answered.contains(&job)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.sets.is_empty()
     }
 
     pub fn has(&self, user: Address, part: &Part) -> bool {
-        self.0.get(&(user, part.id.set)).is_some_and(|set| set.parts.contains(&part.id.index))
+        self.sets.get(&(user, part.id.set)).is_some_and(|set| set.parts.contains(&part.id.index))
     }
 
     /// Whether this user's job must not start.
@@ -94,12 +110,12 @@ impl CancelSets {
     /// A set that is still not whole at its end is carried out as far as it came.
     pub fn poll_due(&mut self, committed: u64, time_ms: u64) -> Vec<Due> {
         let mut all = Vec::new();
-        self.0.retain(|&(user, _), set| {
+        self.sets.retain(|&(user, _), set| {
             let has_ended = set.until_ms <= time_ms;
             set.is_in_force |= set.is_whole() && set.seq <= committed || has_ended;
             let due = if set.is_in_force { mem::take(&mut set.due) } else { Vec::new() };
             for &member in due.iter().filter_map(|job| set.members.get(job)) {
-                all.push(Due { user, member, is_declared: set.declared.contains(&member.job) });
+                all.push(Due { user, member, is_declared: self.answered.contains(&member.job) });
             }
             !(has_ended || set.is_done())
         });
@@ -107,12 +123,12 @@ impl CancelSets {
     }
 
     fn of(&self, user: Address) -> impl Iterator<Item = (&(Address, Hash), &Set)> + Clone {
-        self.0.range((user, Hash([0; 32]))..=(user, Hash([!0; 32])))
+        self.sets.range((user, Hash([0; 32]))..=(user, Hash([!0; 32])))
     }
 
     fn add(&mut self, user: Address, until_ms: u64, part: &Part, seq: u64) {
         let new = || Set { count: part.count, until_ms, ..Set::default() };
-        let set = self.0.entry((user, part.id.set)).or_insert_with(new);
+        let set = self.sets.entry((user, part.id.set)).or_insert_with(new);
         set.seq = seq;
         if !set.parts.insert(part.id.index) {
             return;
@@ -131,18 +147,28 @@ impl CancelSets {
         let members: usize = sets.clone().map(|(_, set)| set.members.len() + set.parts.len()).sum();
         let is_over = sets.clone().count() > MAX_SETS || members > MAX_MEMBERS;
         if let Some((&oldest, _)) = sets.min_by_key(|(_, set)| set.until_ms).filter(|_| is_over) {
-            self.0.entry(oldest).and_modify(|set| set.until_ms = 0);
+            self.sets.entry(oldest).and_modify(|set| set.until_ms = 0);
         }
     }
 
+    /// Returns whether that is news.
+    fn remember(&mut self, job: JobId) -> bool {
+        let is_news = self.answered.insert(job);
+        self.order.extend(is_news.then_some(job));
+        if self.order.len() > MAX_ANSWERED {
+            self.order.pop_front().map(|oldest| self.answered.remove(&oldest));
+        }
+        is_news
+    }
+
     fn wake(&mut self, job: JobId) {
-        for set in self.0.values_mut().filter(|set| set.is_in_force) {
+        for set in self.sets.values_mut().filter(|set| set.is_in_force) {
             set.due.extend(set.members.contains_key(&job).then_some(job));
         }
     }
 
     fn remove(&mut self, job: JobId) {
-        self.0.retain(|_, set| {
+        self.sets.retain(|_, set| {
             if let Some((key, _)) = set.members.remove(&job).and_then(|member| member.key) {
                 set.keys.remove(&(key, job));
             }

@@ -175,6 +175,8 @@ mod scripted {
     use sealrun_protocol::{
         cancel_set::{MAX_PART_MEMBERS, Member, Part},
         coordinator::Family,
+        job::Request,
+        signed::Signed,
     };
 
     const MOMENT: Duration = Duration::from_millis(1);
@@ -205,6 +207,23 @@ mod scripted {
 
         fn cancelled(&self, jobs: &[JobId]) -> usize {
             jobs.iter().filter(|job| self.is_cancelled(**job)).count()
+        }
+
+        /// The guest's, with the key FC1. Its refusal has no record of its own.
+        fn request_under_an_ended_grant(&mut self) -> Told<(Draft, Signed)> {
+            let renew = |story: &mut Story| {
+                [None, Some(Vec::new())].into_iter().for_each(|it| story.world.change_grant(0, it));
+                story.world.run_for(Duration::from_secs(2))?;
+                story.world.query(2, ClientMessage::Tasks);
+                story.world.run_for(Duration::from_secs(2))
+            };
+            renew(self)?;
+            let draft = Draft { key: Some("FC1".into()), ..self.draft("reagent") };
+            let plan =
+                self.world.transact(2, |it| it.plan(vec![draft.clone()])).expect("it has a card");
+            let request = plan.records[0].signed().expect("it is the request").clone();
+            self.world.checker.note_request(&request, None, self.world.now);
+            renew(self).map(|()| (draft, request))
         }
 
         /// With none of the cancels that a client would send after it.
@@ -312,30 +331,38 @@ mod scripted {
         Ok(())
     }
 
-    /// Its request names a grant that has ended, so the refusal has no record.
     #[test]
     fn a_member_that_is_turned_away_holds_its_key_no_longer() -> Told {
         let mut story = begin(Dice::new(1))?;
-        let renew = |story: &mut Story| {
-            [None, Some(Vec::new())].into_iter().for_each(|it| story.world.change_grant(0, it));
-            story.world.run_for(Duration::from_secs(2))?;
-            story.world.query(2, ClientMessage::Tasks);
-            story.world.run_for(Duration::from_secs(2))
-        };
-        renew(&mut story)?;
-        let draft = Draft { key: Some("FC1".into()), ..story.draft("reagent") };
-        let plan =
-            story.world.transact(2, |it| it.plan(vec![draft.clone()])).expect("it has a card");
-        let request = plan.records[0].signed().expect("it is the request").clone();
-        story.world.checker.note_request(&request, None, story.world.now);
-        renew(&mut story)?;
-        let mut part = whole(&plan.jobs, Reach::Running);
+        let (draft, request) = story.request_under_an_ended_grant()?;
+        let mut part = whole(&[Request::id(&request)], Reach::Running);
         part.members[0].key = Some((Family::of("FC1"), u64::MAX));
         story.send_part(2, part)?;
         let jobs = story.world.submit(2, vec![draft]);
         story.world.run_for(WHILE)?;
         assert_eq!(story.started(&jobs), 0);
         story.world.query(2, ClientMessage::Cancel(request));
+        story.world.run_for(WHILE)?;
+        assert_eq!(story.started(&jobs), 1);
+        Ok(())
+    }
+
+    /// As when its client left it on the mirrors, and then reached the worker itself.
+    #[test]
+    fn a_set_that_follows_its_members_answer_holds_no_key() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let (draft, request) = story.request_under_an_ended_grant()?;
+        let mut part = whole(&[Request::id(&request)], Reach::Running);
+        part.members[0].key = Some((Family::of("FC1"), u64::MAX));
+        story.world.query(2, ClientMessage::Cancel(request));
+        story.world.run_for(WHILE)?;
+        story.world.abandon_queries(2);
+        story.world.stop(WORKER, Stop::Kill);
+        story.send_part(2, part.clone())?;
+        story.world.run_for(WHILE)?;
+        // A mirror brings it again.
+        story.send_part(2, part)?;
+        let jobs = story.world.submit(2, vec![draft]);
         story.world.run_for(WHILE)?;
         assert_eq!(story.started(&jobs), 1);
         Ok(())

@@ -12,12 +12,13 @@ use crate::{
         space::Upload,
     },
     state::{
+        cancel_sets,
         ledger::KeyId,
         record::{Accepted, Head, Record},
     },
 };
 use sealrun_protocol::{
-    Hash, JobId,
+    Address, Hash, JobId,
     job::{Request, State, Statement, Verdict, VerifiedRequest},
     message::WorkerMessage,
     signed::Signed,
@@ -42,7 +43,10 @@ impl<D: Disk> Worker<D> {
             (Decision::NotNow(why), _) => {
                 self.sessions.send(caller.session, WorkerMessage::NotNow(job, why))
             }
-            (Decision::Declare(verdict), _) => self.declare(caller.session, job, verdict),
+            (Decision::Declare(verdict), _) => {
+                self.note_for_cancel_sets(caller.user, &request)?;
+                self.declare(caller.session, job, verdict)
+            }
             (Decision::Settle(verdict), _) => self.settle(verdict, case, &request)?,
             (Decision::Accept { .. }, Some(names)) if !cancel && inputs == Inputs::Unseen => {
                 self.expect_upload(job, Upload { caller, request, names });
@@ -50,6 +54,19 @@ impl<D: Disk> Worker<D> {
             (Decision::Accept { task }, _) => self.accept(task, case, request)?,
         }
         Ok(())
+    }
+
+    /// A set that names this request may be on its way, and would wait for it with its key.
+    fn note_for_cancel_sets(&mut self, user: Address, request: &VerifiedRequest) -> Result {
+        let job = request.job();
+        let is_due = request.key.is_some()
+            && self.state.grant_of(user).is_some()
+            && !self.may_have_dropped(job, request.deadline_ms)
+            && !self.state.cancel_sets.is_answered(job);
+        match is_due && self.journal.has_room() {
+            true => self.record(Record::CancelSet(cancel_sets::Record::Answered(job))),
+            false => Ok(()),
+        }
     }
 
     fn settle(&mut self, verdict: Verdict, case: Case, request: &VerifiedRequest) -> Result {
