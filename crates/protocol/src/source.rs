@@ -109,10 +109,11 @@ pub struct Access {
 }
 
 /// The sources that share a permit, a voucher and one digest in the outcome. Those are up to 256
-/// neighbours with short IDs on one worker. Any other source is a group by itself.
+/// neighbours with short IDs on one worker, all or none of which are only left. Any other source is a group by itself.
 pub fn groups(sources: &[Source]) -> impl Iterator<Item = &[Source]> {
+    let kind = |it: &Source| (it.worker, it.due_ms.is_some());
     let runs =
-        sources.chunk_by(|a, b| a.worker == b.worker && a.job.is_short() && b.job.is_short());
+        sources.chunk_by(move |a, b| kind(a) == kind(b) && a.job.is_short() && b.job.is_short());
     runs.flat_map(|run| run.chunks(MAX_SEARCH_TAGS))
 }
 

@@ -20,7 +20,8 @@ impl Core {
         let known = BTreeMap::from_iter(lenders.map(|it| (it[0].worker, self.known_ms(it))));
         if source::are_many(sources) {
             // Neighbours then have like names, which deflate well.
-            sources.sort_by(|a, b| (a.worker, &a.files).cmp(&(b.worker, &b.files)));
+            let rank = |it: &Source| (it.worker, it.due_ms.is_some());
+            sources.sort_by(|a, b| (rank(a), &a.files).cmp(&(rank(b), &b.files)));
             sources.iter_mut().for_each(|it| it.job = it.job.short());
             sources.iter().flat_map(|it| it.files.keys()).for_each(|it| _ = params.remove(it));
             files.retain(|it| params.contains_key(it));
@@ -36,20 +37,18 @@ impl Core {
     }
 
     pub fn permit(&self, group: &[Source], borrower: Address, known_ms: u64) -> Permit {
-        let known_ms = known_ms.max(self.known_ms(group));
+        // Only a left request is worth waiting for until its deadline.
+        let receipt = |it: &Source| self.book.job(it.job)?.receipt.as_ref();
+        let due_ms = group.iter().filter(|it| receipt(it).is_none()).filter_map(|it| it.due_ms);
+        let known_ms = due_ms.fold(known_ms.max(self.known_ms(group)), u64::max);
         Permit::new(&self.identity, Terms::of(group, borrower), known_ms)
     }
 
-    /// See [`Permit::known_ms`]. The sources are one worker's.
+    /// See [`Permit::known_ms`]. The sources are one worker's, and left ones do not count.
     fn known_ms(&self, sources: &[Source]) -> u64 {
         let book = &self.book;
         let receipt = |job| Some(book.job(job)?.receipt.as_ref()?.statement.time_ms);
         let card = book.worker(sources[0].worker).and_then(|it| Some(it.card.as_ref()?.time_ms));
-        sources
-            .iter()
-            .filter_map(|it| receipt(it.job).or(it.due_ms))
-            .chain(card)
-            .max()
-            .unwrap_or_default()
+        sources.iter().filter_map(|it| receipt(it.job)).chain(card).max().unwrap_or_default()
     }
 }

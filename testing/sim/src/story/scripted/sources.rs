@@ -3,7 +3,7 @@
 use crate::{
     Violation,
     dice::Dice,
-    story::{HOUR, Story, TASKS, pipelines::JOIN},
+    story::{DAY, HOUR, Story, TASKS, pipelines::JOIN},
     world::{Sizes, Stop, Who, World},
 };
 use sealrun_client::core::Draft;
@@ -90,6 +90,27 @@ fn steps_wait_for_a_request_that_has_yet_to_arrive() -> Told {
     story.world.run_for(A_WHILE)?;
     let expected = [State::Succeeded, State::Succeeded, State::Failed, State::Failed];
     assert_eq!(states(&story), expected.map(Some));
+    Ok(())
+}
+
+/// Only the left source is worth waiting for until its deadline, and that one succeeds.
+#[test]
+fn a_step_fails_at_once_for_a_forgotten_source_beside_a_left_one() -> Told {
+    let mut story = lab()?;
+    let draft = story.draft("quick");
+    let old = story.world.submit(0, vec![draft])[0];
+    for time in [2 * HOUR, 9 * DAY].repeat(2) {
+        story.calm()?;
+        story.world.leap(time);
+    }
+    story.calm()?;
+    story.world.switch_off(Who::Copy(0));
+    let draft = Draft { leave: true, ..story.draft("quick") };
+    let files = [(story.world.submit(0, vec![draft])[0], "stdout"), (old, "stdout")];
+    let steps = [1, 200].map(|times| story.submit_step(0, &files.repeat(times), true));
+    story.world.switch_on(Who::Copy(0));
+    story.world.run_for(A_WHILE)?;
+    assert_eq!(steps.map(|it| story.state(it?)), [Some(State::Failed); 2]);
     Ok(())
 }
 
