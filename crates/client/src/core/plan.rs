@@ -270,7 +270,11 @@ impl Core {
                     let is_outdated = request.action == Action::CancelKey || self.is_outdated(*job);
                     !(is_followed || again && is_outdated)
                 };
-                planned.get(&name).copied().or_else(|| known().filter(serves).filter(is_current))
+                // A new request would be withheld for good, whatever its way of replacing.
+                let stands = |job: &JobId| {
+                    is_current(job) || self.book.job(*job).is_some_and(Entry::is_withdrawn)
+                };
+                planned.get(&name).copied().or_else(|| known().filter(serves).filter(stands))
             }) {
                 self.check_readers(&request, job, planned_readers.get(&job)).map_err(fail)?;
                 if self.may_answer_wrongly(job, &request) {

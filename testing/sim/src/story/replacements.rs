@@ -259,6 +259,23 @@ mod scripted {
         Ok(())
     }
 
+    /// Its user has not spent the key, so the way in which each asks for it makes no difference.
+    #[test]
+    fn no_request_is_saved_that_a_withdrawn_twin_would_withhold_for_good() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let (old, digest) = (JobId([9; 32]), Hash::of(b"outcome"));
+        let draft = Draft { again: false, leave: false, ..story.keyed("reagent") };
+        let asking = |replaces| Draft { replaces: Some(replaces), ..draft.clone() };
+        story.world.switch_off(Who::Copy(0));
+        let job = story.world.submit(0, vec![asking(Replaces::First(old, digest))])[0];
+        story.world.cancel(0, job);
+        story.world.switch_on(Who::Copy(0));
+        story.calm()?;
+        assert!(story.own_entry(job).is_withdrawn());
+        assert_eq!(story.world.submit(0, vec![asking(Replaces::Any(old, digest))]), [job]);
+        story.calm()
+    }
+
     #[test]
     fn a_withdrawn_replacement_stands_beside_other_requests_for_the_same_work() -> Told {
         let mut story = begin(Dice::new(1))?;
