@@ -19,7 +19,7 @@ Only the last of these was built.
 | At a start, keep the folder if the mirrors lack the result. | It may have holes by then, which would pass for output, and the bytes of those holes lie in a sealed copy that is not whole. |
 | Delete the folder only once the worker has fetched its copy. | A tight disk cannot hold both. |
 | Sign only once the worker has its copy. | The user would wait for all the sealing that early delivery is meant to hide. |
-| **Go on with the copy after a restart,** from the saved tables and whatever chunks the folder still has. | This is the mend. Chunks are found by their hashes, so no hole passes for one. The folder stays until a quorum has confirmed each segment, and is set aside if one is nowhere. [A limit remains](../docs/known-issues.md#results-and-queued-jobs-can-be-lost). |
+| **Go on with the copy after a restart,** from the saved tables and whatever chunks the folder still has. | This is the mend. Chunks are found by their hashes, so no hole passes for one. The folder stays until a quorum has confirmed each segment, and is set aside if one is nowhere. It left gaps, which [a saved plan](bugs/a-trees-folder-is-kept-with-holes.md) closed. |
 
 ## What held on real programs
 

@@ -23,6 +23,8 @@ pub struct Kept {
     pub path: PathBuf,
     pub bytes: u64,
     pub since: SystemTime,
+    /// Parts of its files are not what the task wrote, and no sealed copy could mend them.
+    pub has_holes: bool,
 }
 
 /// What the worker in `dir` has kept, oldest first. The worker need not be running.
@@ -46,7 +48,11 @@ pub fn list(dir: &Path) -> io::Result<Vec<Kept>> {
                 bytes = bytes.saturating_add(if metadata.is_file() { metadata.len() } else { 0 });
                 Ok(())
             });
-            all.push(Kept { job, bytes, since: path.symlink_metadata()?.modified()?, path });
+            let (since, has_holes) = (
+                path.symlink_metadata()?.modified()?,
+                crate::blobs::is_hollow(&path).unwrap_or(false),
+            );
+            all.push(Kept { job, bytes, since, has_holes, path });
         }
     }
     all.sort_by_key(|kept| (kept.since, kept.job));

@@ -1,7 +1,7 @@
 //! Seals any one piece of a segment by itself. It comes out as [`Sealer::seal`] makes it.
 
 use super::{Sealer, Table, crypt};
-use crate::seal::PieceKey;
+use crate::{pieces::Piece, seal::PieceKey};
 use bytes::Bytes;
 use sealrun_protocol::{Hash, limits::PIECE_BYTES};
 use std::ops::Range;
@@ -35,6 +35,22 @@ impl Sealer {
         }
         PieceKey::new(&self.blob(table.segment).key).seal(index, &plain)
     }
+
+    /// The plaintext of a chunk, from [its pieces](Table::pieces_of). `None` unless it has its hash.
+    pub fn open(&self, table: &Table, chunk: usize, pieces: &[Piece]) -> Option<Vec<u8>> {
+        let (key, (hash, place)) =
+            (PieceKey::new(&self.blob(table.segment).key), &table.chunks[chunk]);
+        let mut bytes = Vec::with_capacity(place.len());
+        for (index, sealed) in pieces {
+            let span = table.span_of(*index);
+            let mut plain = vec![0; span.len()];
+            key.open(*index, sealed, &mut plain).then_some(())?;
+            let within = |at: u32| (at.clamp(span.start, span.end) - span.start) as usize;
+            bytes.extend(&plain[within(place.start)..within(place.end)]);
+        }
+        crypt(&self.key(*hash), 0, &mut bytes);
+        (Hash::of(&bytes) == *hash).then_some(bytes)
+    }
 }
 
 impl Table {
@@ -43,6 +59,12 @@ impl Table {
         let Range { start, end } = self.span_of(piece);
         let first = self.chunks.partition_point(|(_, place)| place.end <= start);
         first..self.chunks.partition_point(|(_, place)| place.start < end)
+    }
+
+    /// The pieces that have bytes of this chunk.
+    pub fn pieces_of(&self, chunk: usize) -> Range<u32> {
+        let Range { start, end } = self.chunks[chunk].1;
+        start / PIECE_BYTES as u32..end.div_ceil(PIECE_BYTES as u32)
     }
 
     fn span_of(&self, piece: u32) -> Range<u32> {

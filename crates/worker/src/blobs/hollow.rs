@@ -23,12 +23,17 @@ pub fn is_hollow(folder: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
+/// A folder gets these only once a committed outcome holds all of it.
+pub fn has_holes_of_tree(folder: &Path) -> io::Result<bool> {
+    Ok(HollowMark::of_tree(folder).chunks()?.is_some())
+}
+
 impl HollowMark {
     pub fn of(folder: &Path, blob: BlobId) -> Self {
         Self(folder.join(format!("{HOLLOW_MARK}{blob}")))
     }
 
-    /// Nothing fills a tree's holes, so this one counts no chunks, and goes only with the folder.
+    /// A tree's holes are found by their hashes, so this one counts no chunks.
     pub fn of_tree(folder: &Path) -> Self {
         Self(folder.join(format!("{HOLLOW_MARK}tree")))
     }

@@ -14,6 +14,7 @@ mod store;
 mod unpack;
 mod whole;
 
+pub use hollow::{has_holes_of_tree, is_hollow};
 pub use manager::{Borrow, Call, Event, Lender, Manager, Output, Unpack};
 pub use operations::{Check, Operation, check_hashes};
 pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, Trust, opened_blobs};

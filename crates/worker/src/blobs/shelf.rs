@@ -106,7 +106,8 @@ impl Shelf {
         self.streams.lock().expect("no panic under this lock")
     }
 
-    fn handle(&self, id: BlobId) -> Arc<Stored> {
+    /// One that is not on the shelf.
+    pub(super) fn handle(&self, id: BlobId) -> Arc<Stored> {
         let tell = self.tell.clone();
         Stored::in_folder(self.folder.clone(), id, move |held| tell(Event::Held(id, held)))
     }

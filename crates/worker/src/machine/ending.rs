@@ -66,7 +66,7 @@ impl<D: Disk> Worker<D> {
 
     pub fn handle_blob_event(&mut self, event: BlobEvent, now: Now) -> Result {
         self.set_time(now);
-        self.resume_on(&event);
+        self.outflows.resuming.handle_blob_event(&event);
         let stage = |job| self.scheduler.get(job).map(Active::stage);
         let has_exited = |job| matches!(stage(job), Some(Stage::Exited(_)));
         let is_uploading = |job| self.uploads.get(job).is_some();

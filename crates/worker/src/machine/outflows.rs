@@ -37,6 +37,8 @@ pub struct Outflows {
     /// Another worker's result comes before all of these.
     pub gives_way: bool,
     pub resuming: Resuming,
+    /// The ended jobs that have tables on the disk, until the folders have been listed.
+    pub ended_with_tables: BTreeSet<JobId>,
 }
 
 impl Outflows {
@@ -92,6 +94,7 @@ impl Outflows {
 
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
         let timers = self.all.values().filter_map(Outflow::poll_timeout);
+        let timers = timers.chain(self.resuming.poll_timeout());
         timers.chain(self.first_looks.values().copied()).chain(self.due.first().map(|_| now)).min()
     }
 }
@@ -100,8 +103,8 @@ impl<D: Disk> Worker<D> {
     /// The answer to [`Effect::Segments`].
     pub fn handle_worked(&mut self, job: JobId, worked: Worked, now: Now) {
         self.set_time(now);
-        if let Worked::Resumed = worked {
-            return self.resumed(job);
+        if let Worked::Resumed(is_whole) = worked {
+            return self.outflows.resuming.handle_resumed(job, is_whole);
         }
         let is_running = self.scheduler.get(&job).is_some_and(|it| it.is_launched());
         if !is_running && matches!(worked, Worked::Planned(Ok(_)) | Worked::Sealed(_, Ok(_))) {
@@ -115,7 +118,7 @@ impl<D: Disk> Worker<D> {
         for (job, tables) in saved {
             match self.scheduler.get(&job) {
                 Some(_) => self.outflow(job).handle_tables(tables),
-                None => _ = self.outflows.resuming.tables.insert(job, tables),
+                None => _ = self.outflows.ended_with_tables.insert(job),
             }
         }
         self.outflows.all.values().flat_map(Outflow::blobs).collect()
@@ -133,7 +136,6 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn advance_outflows(&mut self) -> Result {
-        self.drop_folders_of_deleted_trees();
         let now = self.now.tick;
         for (job, _) in Vec::from_iter(self.outflows.first_looks.extract_if(.., |_, at| *at <= now))
         {
@@ -156,6 +158,11 @@ impl<D: Disk> Worker<D> {
                 self.space.set_promise(job, promise);
             }
         }
+        let (has_two_holders, retained) = (self.has_two_holders(), &self.state.blobs);
+        let orders =
+            self.outflows.resuming.advance(now, has_two_holders, |job| retained.contains_key(&job));
+        self.effects.extend(orders.now);
+        orders.after_commit.into_iter().for_each(|it| self.after_commit(Step::Effect(it)));
         let first =
             self.first_on_mirrors().and_then(|job| match self.scheduler.get(&job)?.stage() {
                 Stage::Exited(outcome) => outcome.output.as_ref(),
@@ -236,14 +243,25 @@ impl<D: Disk> Worker<D> {
             Flow::Stored => self.tree_stored(job)?,
             Flow::Changed => self.tree_changed(job)?,
             Flow::Fault(error) => self.tree_faulted(job, error)?,
-            Flow::Closed(blobs) => {
+            Flow::Closed { segments, rests_on_folder } => {
                 self.outflows.all.remove(&job);
-                self.effects.push_back(Effect::CloseSegments(job));
-                self.effects
-                    .extend(self.outflows.folders.remove(&job).map(|it| Effect::Discard(it.0)));
+                let sealer = self.sealer(job);
+                let blobs = Vec::from_iter(segments.iter().map(|&it| sealer.blob(it)));
                 // The result may have been deleted meanwhile.
-                if self.state.blobs.contains_key(&job) {
-                    self.effects.push_back(Effect::Keep(Purpose::Retained, blobs));
+                let is_retained = self.state.blobs.contains_key(&job);
+                self.effects
+                    .extend(is_retained.then(|| Effect::Keep(Purpose::Retained, blobs.clone())));
+                match self.outflows.folders.remove(&job) {
+                    Some((_, true)) if rests_on_folder => {
+                        self.outflows.resuming.add(job, segments, blobs)
+                    }
+                    Some((_, false)) if rests_on_folder && is_retained => {
+                        self.effects.push_back(Effect::Rescue(job))
+                    }
+                    folder => {
+                        self.effects.extend(folder.map(|it| Effect::Discard(it.0)));
+                        self.effects.push_back(Effect::CloseSegments(job));
+                    }
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Once the outcome is committed, the folder turns into the copies that this disk lacks.
 //!
-//! Whatever a fault leaves, the mirrors repair. After a crash, the next start goes on with it.
+//! Whatever a fault leaves, two holders repair. Beside one, and after a crash, the folder stays and is tried again.
 
 use super::{Facts, Local, Outflow, Stage};
 use crate::blobs::SegmentOp;
@@ -15,7 +15,8 @@ impl Outflow {
         for part in &mut self.parts {
             (part.is_named, part.is_spent) = (named.contains(&part.id), !named.contains(&part.id));
         }
-        self.stage = Stage::Closing { may_release };
+        let had_gaps = self.parts.iter().any(|it| it.is_named && it.is_away());
+        self.stage = Stage::Closing { may_release, had_gaps };
     }
 
     pub(super) fn refill(&mut self, may_release: bool, facts: Facts) {

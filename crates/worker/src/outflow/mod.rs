@@ -92,6 +92,8 @@ enum Stage {
     /// The outcome is committed.
     Closing {
         may_release: bool,
+        /// This disk lacked a segment then.
+        had_gaps: bool,
     },
 }
 
@@ -122,8 +124,12 @@ pub enum Flow {
     Changed,
     /// Why the result cannot be stored for now, or that it can again.
     Fault(Option<io::Error>),
-    /// Nothing more will be asked. These are the blobs that stay.
-    Closed(Vec<Blob>),
+    /// Nothing more will be asked. These are the segments that stay.
+    Closed {
+        segments: Vec<Segment>,
+        /// The job's folder was signed for as their second copy.
+        rests_on_folder: bool,
+    },
 }
 
 /// What the worker knows just now. Sizes are in bytes.
@@ -231,7 +237,7 @@ impl Outflow {
                 let part = self.part(segment);
                 (part.local, part.is_here) = (Local::Evicted, false);
             }
-            Worked::Released | Worked::Resumed => {}
+            Worked::Released | Worked::Resumed(_) => {}
             Worked::Synced(Ok(())) => self.folder = Synced::Yes,
             Worked::Synced(Err(error)) => {
                 tracing::warn!(job = %self.job, %error, "cannot sync its output, so no segment makes way");
@@ -246,13 +252,20 @@ impl Outflow {
         match self.stage {
             Stage::Running { .. } => self.send_early(facts),
             Stage::Planning | Stage::Storing { .. } => self.store(facts),
-            Stage::Closing { may_release } => self.refill(may_release, facts),
+            Stage::Closing { may_release, .. } => self.refill(may_release, facts),
             Stage::Idle | Stage::Stored => {}
         }
         self.drop_spent();
         self.borrowed = self.borrowed.min(self.bytes_of(Part::takes_room));
-        if matches!(self.stage, Stage::Closing { .. }) && !self.is_working() {
-            self.flows.push(Flow::Closed(self.named_blobs()));
+        if let Stage::Closing { had_gaps, .. } = self.stage
+            && !self.is_working()
+        {
+            let segments =
+                self.parts.iter().filter(|it| it.is_named).map(|it| it.segment).collect();
+            self.flows.push(Flow::Closed {
+                segments,
+                rests_on_folder: had_gaps && !facts.has_two_holders,
+            });
         }
         mem::take(&mut self.flows)
     }

@@ -52,7 +52,7 @@ impl Shell {
             Effect::CloseSegments(job) => outputs.close_segments(job),
             Effect::Measure(jobs) => outputs.measure(jobs),
             Effect::Discard(proof) => outputs.discard(proof),
-            Effect::Rescue(job) => outputs.rescue_later(job),
+            Effect::Rescue(job) => outputs.rescue_later(job, worker.sealer(job)),
             Effect::Keep(purpose, blob) => store.call(Call::Keep(purpose, blob)),
             Effect::Unpack(job, payload, pick) => {
                 let (dest, room) = (runner.inputs_dir(job), worker.room_to_unpack(job));
@@ -64,10 +64,12 @@ impl Shell {
             Effect::RestoreStrays(live) => outputs.restore_strays(&live)?,
             Effect::Sweep { mut blobs } => {
                 blobs.extend(worker.handle_tables(saved_tables(store.shelf())));
-                store.call(Call::Sweep(blobs));
-                for job in worker.handle_leftovers(launcher.leftovers())? {
-                    outputs.rescue_now(job);
+                for job in worker
+                    .handle_leftovers(launcher.leftovers(), |job| outputs.has_holes_of_tree(job))?
+                {
+                    outputs.rescue_now(job, worker.sealer(job), &blobs);
                 }
+                store.call(Call::Sweep(blobs));
             }
             Effect::SaveSettings(files) => {
                 let error = super::settings::save(&self.dir, &files).err();

@@ -3,14 +3,14 @@
 use super::Event;
 use crate::{
     blobs::{
-        BlobStore, Call, JobOutput, JobSegments, RealFiles, SegmentOp, Survey, Trust, opened_blobs,
-        remove_tables,
+        BlobStore, Call, JobOutput, JobSegments, RealFiles, SegmentOp, Survey, Trust, Worked,
+        has_holes_of_tree, opened_blobs, remove_tables,
     },
     kept,
     machine::{DiskOp, Disposable, OutputDisk},
 };
 use anyhow::Context;
-use sealrun_archive::{Inline, LiveFolder, Source};
+use sealrun_archive::{Inline, LiveFolder};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
     job::{Blob, Payload},
@@ -61,7 +61,7 @@ struct Folders {
 
 enum Sweep {
     Discard(Disposable, Option<Arc<JobOutput>>),
-    Rescue(JobId),
+    Rescue(JobId, Sealer),
     Tables(JobId, Option<Arc<JobSegments>>),
 }
 
@@ -83,7 +83,7 @@ impl Outputs {
                         output.iter().for_each(|output| output.close());
                         folders.runner.discard(proof.job());
                     }
-                    Sweep::Rescue(job) => folders.rescue(job),
+                    Sweep::Rescue(job, sealer) => folders.rescue(job, sealer, |_| true),
                     // Freeing what is known of a million chunks takes a while too.
                     Sweep::Tables(job, _segments) => remove_tables(folders.store.shelf(), job),
                 };
@@ -127,13 +127,15 @@ impl Outputs {
         let permits = self.permits[if surveyed.is_some() || is_resumed { 1 } else { 2 }].clone();
         let (folders, events) = (self.folders.clone(), self.events.clone());
         let work = move || {
-            let surveyed = if is_resumed { folders.survey_with_holes(job) } else { surveyed };
-            let live = folders
-                .runner
-                .live_folders(job)
-                .and_then(|(out, logs)| LiveFolder::open(&out, &logs).ok())
-                .map(Arc::new);
-            let worked = segments.perform(op, &RealFiles { live, surveyed });
+            let worked = match is_resumed.then(|| folders.folder(job)) {
+                Some(Ok(Some(folder))) => segments.perform(op, &mut RealFiles::unlisted(folder)),
+                Some(other) => Worked::Resumed(other.map(|_| false)),
+                None => {
+                    let live = folders.runner.live_folders(job);
+                    let live = live.and_then(|(out, logs)| LiveFolder::open(&out, &logs).ok());
+                    segments.perform(op, &mut RealFiles::new(live.map(Arc::new), surveyed))
+                }
+            };
             _ = events.send(Event::Worked(job, worked.into()));
         };
         tokio::spawn(async move {
@@ -189,16 +191,21 @@ impl Outputs {
         Ok(())
     }
 
-    pub fn rescue_later(&self, job: JobId) {
-        _ = self.to_sweep.send(Sweep::Rescue(job));
+    pub fn has_holes_of_tree(&self, job: JobId) -> bool {
+        matches!(self.folders.folder(job), Ok(Some(it)) if has_holes_of_tree(&it).is_ok_and(|it| it))
+    }
+
+    pub fn rescue_later(&mut self, job: JobId, sealer: Sealer) {
+        self.segments.remove(&job);
+        _ = self.to_sweep.send(Sweep::Rescue(job, sealer));
     }
 
     /// Its holes are filled first, or they would pass for what its task wrote.
-    pub fn rescue_now(&self, job: JobId) {
+    pub fn rescue_now(&self, job: JobId, sealer: Sealer, live: &HashSet<BlobId>) {
         let restore =
             |(_, blob): &(JobId, Blob)| self.folders.restore(job, self.folders.folder(job)?, blob);
         match self.inherited.iter().filter(|(id, _)| *id == job).try_for_each(restore) {
-            Ok(()) => self.folders.rescue(job),
+            Ok(()) => self.folders.rescue(job, sealer, |blob| live.contains(&blob)),
             Err(error) => {
                 tracing::warn!(%job, %error, "cannot restore its output until the next start")
             }
@@ -234,21 +241,26 @@ impl Folders {
         })
     }
 
-    /// Only for a reader that checks each chunk's hash.
-    fn survey_with_holes(&self, job: JobId) -> Option<Arc<Source>> {
-        Source::survey(&self.folder(job).ok()??, u64::MAX).ok().map(Arc::new)
-    }
-
     /// After an error the folder stays where it is, for the next start.
-    fn rescue(&self, job: JobId) {
-        match self.set_any_output_aside(job) {
-            Ok(()) => self.runner.discard(job),
+    fn rescue(&self, job: JobId, sealer: Sealer, is_needed: impl Fn(BlobId) -> bool) {
+        match self.set_any_output_aside(job, sealer, is_needed) {
+            Ok(()) => {
+                self.runner.discard(job);
+                remove_tables(self.store.shelf(), job);
+            }
             Err(error) => tracing::warn!(%job, %error, "cannot set its output aside"),
         }
     }
 
-    fn set_any_output_aside(&self, job: JobId) -> anyhow::Result<()> {
+    fn set_any_output_aside(
+        &self,
+        job: JobId,
+        sealer: Sealer,
+        is_needed: impl Fn(BlobId) -> bool,
+    ) -> anyhow::Result<()> {
         let Some(folder) = self.folder(job)? else { return Ok(()) };
+        let segments = JobSegments::new(self.store.shelf().clone(), job, sealer);
+        segments.write_back(&mut RealFiles::unlisted(folder.clone()), is_needed)?;
         let output = self.output(job, Some(folder));
         let is_empty =
             |it: Inline| it.stdout.is_empty() && it.stderr.is_empty() && it.files.is_empty();

@@ -23,6 +23,7 @@ use sealrun_transfer::{
 };
 use sealrun_worker::blobs::{Chunks, JobFiles, JobSegments, Place, SegmentOp, Shelf, Worked};
 use std::{
+    cell::RefCell,
     fs,
     sync::{Arc, OnceLock},
     time::Instant,
@@ -128,6 +129,22 @@ impl JobFiles for Run {
     fn release(&self, _: impl Iterator<Item = Place>) -> Result<(), Error> {
         Ok(())
     }
+
+    fn is_hollow(&self) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    fn unmark(&self) -> Result<(), Error> {
+        unreachable!("it gets no holes")
+    }
+
+    fn take_listing(&mut self, _: Manifest) -> Result<(), Error> {
+        unreachable!("it gets no holes")
+    }
+
+    fn restore(&self, _: &Sealer, _: (&Table, usize), _: &[Piece], _: &Place) -> Result<(), Error> {
+        unreachable!("it gets no holes")
+    }
 }
 
 impl Load for Pages {
@@ -156,9 +173,10 @@ fn report(step: &str, since: &mut Instant) {
 
 /// All but the last part in a hundred leaves while the task runs.
 fn pack(shelf: &Shelf, since: &mut Instant) -> Tree {
-    let (worker, job, run) = (Identity::from_seed(Secret([1; 32])), JobId([2; 32]), Run::default());
+    let (worker, job, run) =
+        (Identity::from_seed(Secret([1; 32])), JobId([2; 32]), RefCell::new(Run::default()));
     let segments = JobSegments::new(shelf.clone(), job, Sealer::for_result(&worker, job));
-    let perform = |op| segments.perform(op, &run);
+    let perform = |op| segments.perform(op, &mut *run.borrow_mut());
     let seal =
         |table| assert!(matches!(perform(SegmentOp::Seal(table)), Worked::Sealed(_, Ok(true))));
     let (mut known, mut sent) = (Vec::new(), 0);

@@ -1,6 +1,7 @@
 //! A store, mirrors and clients together, through faults of the network and the disks.
 
 mod early;
+mod holes;
 mod inputs;
 mod limits;
 mod net;

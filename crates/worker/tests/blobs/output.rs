@@ -8,11 +8,8 @@ use sealrun_protocol::{
     job::{Blob, Payload},
     message::Stream,
 };
-use sealrun_transfer::segment::Sealer;
 use sealrun_worker::{
-    blobs::{
-        BlobEvent, Call, JobOutput, JobSegments, RealFiles, SegmentOp, Trust, Worked, opened_blobs,
-    },
+    blobs::{BlobEvent, Call, JobOutput, Trust, opened_blobs},
     machine::OutputDisk,
 };
 use std::{
@@ -235,24 +232,4 @@ async fn a_damaged_listing_costs_only_its_own_piece() {
     assert!(world.output().restore(&blob, Trust::Blob).unwrap());
     assert!(fs::read(world.path("job/out/data")).unwrap()[MIB / 8..] == noise(LEN)[MIB / 8..]);
     assert!(!world.output().survey(u64::MAX).unwrap().unwrap().is_whole);
-}
-
-/// A restore of the journal can make a later start take that folder for output.
-#[tokio::test]
-async fn the_holes_that_a_tree_leaves_never_pass_for_output() {
-    let world = World::new();
-    fs::create_dir_all(world.path("job/out")).unwrap();
-    fs::write(world.path("job/out/data"), noise(LEN)).unwrap();
-    let output = world.output();
-    assert!(output.survey(u64::MAX).unwrap().unwrap().is_whole);
-    let files = RealFiles { live: None, surveyed: output.last_survey() };
-    let sealer = Sealer::for_result(&world.worker, JOB);
-    let segments = JobSegments::new(world.store.shelf().clone(), JOB, sealer);
-    let plan = SegmentOp::Plan { salt: 0, known: vec![], segment_bytes: 8 << 20, is_fresh: true };
-    let Worked::Planned(Ok(Some(plan))) = segments.perform(plan, &files) else { panic!() };
-    segments.perform(SegmentOp::Release(vec![plan.tables[0].0.clone()]), &files);
-    assert!(used_bytes(&world, "job/out/data") < LEN - MIB);
-
-    let again = world.output().survey(u64::MAX).unwrap().unwrap();
-    assert!(!again.is_whole && again.note.is_some_and(|note| note.contains("data")));
 }

@@ -82,7 +82,7 @@ impl RealFiles {
     pub(super) fn of(&self, process: u64, job: JobId) -> blobs::RealFiles {
         let folder = self.path("jobs", job);
         let surveyed = self.open.get(&(process, job)).and_then(JobOutput::last_survey);
-        blobs::RealFiles { live: LiveFolder::open(&folder, &folder).ok().map(Arc::new), surveyed }
+        blobs::RealFiles::new(LiveFolder::open(&folder, &folder).ok().map(Arc::new), surveyed)
     }
 
     fn output(&self, job: JobId, shelf: &Shelf) -> JobOutput {

@@ -35,6 +35,8 @@ pub use instruments::{Instrument, finished, keyed_request};
 pub use liar::Liar;
 pub use links::Role;
 pub use net::Weather;
+#[cfg(test)]
+pub use output::Outputs;
 pub use output::Sizes;
 pub use pasts::Past;
 pub use pools::{MEMBERS, SPARE};
@@ -335,9 +337,12 @@ impl World {
     }
 
     pub fn clock(&self, who: Who) -> Now {
-        let wall_ms =
-            (WALL_ORIGIN_MS + self.now.as_millis() as u64).saturating_add_signed(self[who].skew_ms);
+        let wall_ms = self.true_ms().saturating_add_signed(self[who].skew_ms);
         Now { tick: self.now - self[who].booted_at, wall_ms }
+    }
+
+    pub fn true_ms(&self) -> u64 {
+        WALL_ORIGIN_MS + self.now.as_millis() as u64
     }
 
     pub fn is_awake(&self, who: Who) -> bool {

@@ -6,7 +6,7 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use sealrun_archive::{At, Entry, Error, Kind, LiveFile, Manifest};
 use sealrun_protocol::{
-    Hash, JobId,
+    BlobId, Hash, JobId,
     blob::Shape,
     limits::{CHUNK_BYTES, PIECE_BYTES},
 };
@@ -15,12 +15,17 @@ use sealrun_transfer::{
     segment::{Encrypted, Sealed, Sealer, Table},
 };
 use sealrun_worker::{
-    blobs::{Chunks, JobFiles, JobSegments, Place, SegmentOp, Worked, Writes},
+    blobs::{
+        Chunks, JobFiles, JobSegments, Place, RealFiles, SegmentOp, Worked, Writes, remove_tables,
+    },
     machine::Tried,
 };
 use std::{
     io::{self, ErrorKind},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 const CHUNK: u64 = CHUNK_BYTES as u64;
@@ -41,6 +46,7 @@ pub(super) struct FakeFiles {
     pub manifest: Option<Manifest>,
     /// The finished output, and whether that is synced.
     pub folder: Mutex<(Vec<Hash>, bool)>,
+    pub is_hollow: AtomicBool,
     pub fails: bool,
 }
 
@@ -129,6 +135,7 @@ impl JobFiles for FakeFiles {
             live: self.live.clone(),
             manifest: None,
             folder: Mutex::default(),
+            is_hollow: false.into(),
             fails: false,
         })
     }
@@ -174,9 +181,41 @@ impl JobFiles for FakeFiles {
 
     fn release(&self, places: impl Iterator<Item = Place>) -> Result<(), Error> {
         self.check()?;
+        self.is_hollow.store(true, SeqCst);
         let chunks = &mut self.folder.lock().expect("no panic").0;
         for place in places {
             chunks.get_mut(self.number(&place)).into_iter().for_each(|it| *it = HOLE);
+        }
+        Ok(())
+    }
+
+    fn is_hollow(&self) -> Result<bool, Error> {
+        self.check().map(|()| self.is_hollow.load(SeqCst))
+    }
+
+    fn unmark(&self) -> Result<(), Error> {
+        self.check().map(|()| self.is_hollow.store(false, SeqCst))
+    }
+
+    fn take_listing(&mut self, manifest: Manifest) -> Result<(), Error> {
+        self.manifest = Some(manifest);
+        Ok(())
+    }
+
+    fn restore(
+        &self,
+        sealer: &Sealer,
+        (table, chunk): (&Table, usize),
+        pieces: &[Piece],
+        place: &Place,
+    ) -> Result<(), Error> {
+        self.check()?;
+        let piece = |at| (at, self.piece(sealer, table, at, &[]));
+        let (chunks, is_synced) = &mut *self.folder.lock().expect("no panic");
+        if let Some(found) = chunks.get_mut(self.number(place))
+            && table.pieces_of(chunk).map(piece).eq(pieces.iter().cloned())
+        {
+            (*found, *is_synced) = (table.chunks[chunk].0, false);
         }
         Ok(())
     }
@@ -193,6 +232,32 @@ impl World {
             disk.crowd(None);
             result
         });
+    }
+
+    /// Sets a folder aside as the shell does. After an error it stays, for the next start.
+    pub(super) fn rescue(&mut self, copy: usize, job: JobId, is_needed: impl Fn(BlobId) -> bool) {
+        let Some(Copy { site, process: Some(process), .. }) = &mut self.copies[copy] else {
+            return;
+        };
+        process.store.segments.remove(&job);
+        let shelf = process.store.shelf.clone();
+        let segments = JobSegments::new(shelf.clone(), job, process.worker.sealer(job));
+        let written = match self.files.as_ref().filter(|it| it.plans.contains_key(&job)) {
+            Some(real) => {
+                segments.write_back(&mut RealFiles::unlisted(real.path("jobs", job)), is_needed)
+            }
+            None => {
+                let mut files = site.outputs.files(job, Arc::default(), false);
+                let written = segments.write_back(&mut files, is_needed);
+                site.outputs.put_back(job, files);
+                written
+            }
+        };
+        if written.is_ok() {
+            site.outputs.set_aside(job);
+            remove_tables(&shelf, job);
+            self.rescue_real_files(copy, job);
+        }
     }
 
     /// The answer takes a while too, so a crash can come on either side of the work.
@@ -213,16 +278,20 @@ impl World {
         let worked = match self.files.as_ref().filter(|it| it.plans.contains_key(&job)) {
             Some(real) => {
                 let process = self.machines[Who::Copy(copy).index()].process;
-                segments.perform(op, &real.of(process, job))
+                let mut files = match op {
+                    SegmentOp::Resume(_) => RealFiles::unlisted(real.path("jobs", job)),
+                    _ => real.of(process, job),
+                };
+                segments.perform(op, &mut files)
             }
             None => {
                 let is_due = matches!(op, SegmentOp::Look(_)) && !self.are_instruments_stalled;
                 if self.are_instruments_restless || is_due {
                     site.outputs.let_task_work(job, self.are_instruments_restless, &mut self.dice);
                 }
-                let files =
+                let mut files =
                     site.outputs.files(job, live.clone(), is_faulty && self.dice.percent(30));
-                let worked = segments.perform(op, &files);
+                let worked = segments.perform(op, &mut files);
                 site.outputs.put_back(job, files);
                 if matches!(worked, Worked::Planned(Ok(_)))
                     && self.dice.percent(self.tampering_percent)

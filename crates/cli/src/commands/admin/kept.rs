@@ -94,6 +94,11 @@ fn chosen(mut all: Vec<Item>, prefixes: &[String]) -> Result<Vec<Item>> {
     Ok(all.into_iter().zip(wanted).filter_map(|(item, wanted)| wanted.then_some(item)).collect())
 }
 
+/// Files with holes must not pass for what their task wrote.
+fn kind(kept: &kept::Kept) -> &'static str {
+    if kept.has_holes { "incomplete" } else { "undeliverable" }
+}
+
 impl Item {
     fn job(&self) -> JobId {
         match self {
@@ -106,7 +111,7 @@ impl Item {
             Self::Uncollected(_, row) => row.clone(),
             Self::Undeliverable(kept) => json!({
                 "job": kept.job,
-                "why": "undeliverable",
+                "why": kind(kept),
                 "bytes": kept.bytes,
                 "since": humantime::format_rfc3339_seconds(kept.since).to_string(),
                 "path": kept.path.display().to_string(),
@@ -125,7 +130,7 @@ impl Item {
                 Ok(folder.join("result"))
             }
             Self::Undeliverable(kept) => {
-                let dest = folder.join("undeliverable").with_extension(kept.version());
+                let dest = folder.join(kind(kept)).with_extension(kept.version());
                 kept.copy_to(&dest)?;
                 Ok(dest)
             }

@@ -1,6 +1,9 @@
 //! The bytes of one job's output. The simulator fakes them, and runs all that is built on them.
 
-use crate::blobs::{Writes, hollow::HollowMark};
+use crate::blobs::{
+    Writes,
+    hollow::{HollowMark, has_holes_of_tree},
+};
 use bytes::Bytes;
 use sealrun_archive::{At, Error, LiveFile, LiveFolder, Manifest, Source};
 use sealrun_protocol::Hash;
@@ -12,6 +15,7 @@ use sealrun_transfer::{
 use std::{
     io::{self, ErrorKind},
     ops::Range,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -57,11 +61,30 @@ pub trait JobFiles: Chunks + Writes {
 
     /// Marks the folder as hollow, and gives these surveyed chunks' blocks back.
     fn release(&self, places: impl Iterator<Item = Place>) -> Result<(), Error>;
+
+    /// Whether it has that mark.
+    fn is_hollow(&self) -> Result<bool, Error>;
+
+    fn unmark(&self) -> Result<(), Error>;
+
+    /// From now on, this stands for a survey.
+    fn take_listing(&mut self, manifest: Manifest) -> Result<(), Error>;
+
+    /// Writes a table's chunk to this surveyed place, if the pieces have it. Does not sync.
+    fn restore(
+        &self,
+        sealer: &Sealer,
+        chunk: (&Table, usize),
+        pieces: &[Piece],
+        place: &Place,
+    ) -> Result<(), Error>;
 }
 
 pub struct RealFiles {
-    pub live: Option<Arc<LiveFolder>>,
-    pub surveyed: Option<Arc<Source>>,
+    live: Option<Arc<LiveFolder>>,
+    surveyed: Option<Arc<Source>>,
+    /// The folder of a job that has ended, until it has a listing.
+    unlisted: Option<PathBuf>,
 }
 
 impl Place {
@@ -72,6 +95,19 @@ impl Place {
 }
 
 impl RealFiles {
+    pub fn new(live: Option<Arc<LiveFolder>>, surveyed: Option<Arc<Source>>) -> Self {
+        Self { live, surveyed, unlisted: None }
+    }
+
+    /// A folder that may have holes, so that only its saved plan can list it.
+    pub fn unlisted(folder: PathBuf) -> Self {
+        Self { unlisted: Some(folder), ..Self::new(None, None) }
+    }
+
+    fn root(&self) -> Result<&Path, Error> {
+        self.unlisted.as_deref().map_or_else(|| self.source().map(Source::root), Ok)
+    }
+
     fn source(&self) -> Result<&Source, Error> {
         self.surveyed.as_deref().ok_or(ErrorKind::NotFound).at("out")
     }
@@ -107,7 +143,7 @@ impl Writes for RealFiles {
 
 impl JobFiles for RealFiles {
     fn live(&self) -> Arc<dyn Chunks> {
-        Arc::new(Self { live: self.live.clone(), surveyed: None })
+        Arc::new(Self::new(self.live.clone(), None))
     }
 
     fn manifest(&self) -> Result<&Manifest, Error> {
@@ -137,5 +173,29 @@ impl JobFiles for RealFiles {
         let source = self.source()?;
         HollowMark::of_tree(source.root()).extend_to(0).at(source.root())?;
         places.try_for_each(|place| source.release(place.span))
+    }
+
+    fn is_hollow(&self) -> Result<bool, Error> {
+        has_holes_of_tree(self.root()?).at(self.root()?)
+    }
+
+    fn unmark(&self) -> Result<(), Error> {
+        HollowMark::of_tree(self.root()?).remove().at(self.root()?)
+    }
+
+    fn take_listing(&mut self, manifest: Manifest) -> Result<(), Error> {
+        self.surveyed = Some(Source::listed(self.root()?, manifest).into());
+        Ok(())
+    }
+
+    fn restore(
+        &self,
+        sealer: &Sealer,
+        (table, chunk): (&Table, usize),
+        pieces: &[Piece],
+        place: &Place,
+    ) -> Result<(), Error> {
+        let Some(bytes) = sealer.open(table, chunk, pieces) else { return Ok(()) };
+        self.source()?.restore(&bytes, place.span.start)
     }
 }

@@ -2,6 +2,7 @@
 //! be done. The work on single chunks is here, on other threads, since there may be millions.
 
 mod files;
+mod holes;
 mod plan;
 mod scout;
 mod stream;
@@ -24,14 +25,14 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
-    pieces::{Piece, covers},
+    pieces::Piece,
     segment::{Draft, Sealed, Sealer, Table},
     stored::Stored,
 };
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::{Arc, Mutex, MutexGuard},
 };
 use window::Window;
@@ -58,8 +59,8 @@ pub enum SegmentOp {
     Seal(Arc<Table>),
     /// Seals the pieces that this disk lacks and the output has, unless the result has been deleted.
     Refill(Arc<Table>),
-    /// Refills these segments of a signed tree, from a folder that an earlier process may have made holes in.
-    Resume(Vec<Table>),
+    /// Refills these segments of a signed tree by its saved plan, from a folder that may have holes.
+    Resume(Vec<Segment>),
     /// Deletes this disk's copy, or ends the stream.
     Evict(Segment),
     /// Gives back the blocks of output that these segments hold.
@@ -79,7 +80,8 @@ pub enum Worked {
     Sealed(Segment, io::Result<bool>),
     Evicted(Segment),
     Released,
-    Resumed,
+    /// Whether this disk now has all of them. After an error, the folder may have more to give.
+    Resumed(io::Result<bool>),
     Synced(io::Result<()>),
 }
 
@@ -100,13 +102,13 @@ pub struct JobSegments {
 
 #[derive(Default)]
 struct State {
-    planned: Option<Arc<Planned>>,
+    planned: Option<ReadWhole<Arc<Planned>>>,
     saved: BTreeSet<Segment>,
 }
 
 /// All that it takes to make the last plan's manifest again.
 struct Planned {
-    hashed: ReadWhole<Arc<Hashed>>,
+    hashed: Arc<Hashed>,
     salt: u64,
     tables: Vec<Arc<Table>>,
     pages: Option<Segment>,
@@ -117,21 +119,25 @@ impl JobSegments {
         Self { shelf, job, sealer, scout: Mutex::default(), state: Mutex::default() }
     }
 
-    pub fn perform(&self, op: SegmentOp, files: &impl JobFiles) -> Worked {
-        let hash = |place: &Place| files.hash(place).ok();
+    pub fn perform(&self, op: SegmentOp, files: &mut impl JobFiles) -> Worked {
         match op {
             SegmentOp::Look(tables) => {
-                let look = lock(&self.scout).look(|visit| files.list(visit), &tables, hash);
+                let look = lock(&self.scout).look(
+                    |visit| files.list(visit),
+                    &tables,
+                    |it| files.hash(it).ok(),
+                );
                 Worked::Looked(tables, look)
             }
             SegmentOp::Cut { salt, bytes } => {
-                let chunks = lock(&self.scout).cut(bytes, hash);
+                let chunks = lock(&self.scout).cut(bytes, |place| files.hash(place).ok());
                 Worked::Cut(self.stream(salt, chunks, files))
             }
             SegmentOp::Plan { salt, known, segment_bytes, is_fresh } => {
                 self.forget_looks();
                 lock(&self.state).planned.take_if(|_| is_fresh);
-                Worked::Planned(unless_changed(self.plan(salt, known, segment_bytes, files)))
+                let plan = unless_changed(self.plan(salt, known, segment_bytes, files));
+                Worked::Planned(plan.and_then(Option::transpose))
             }
             SegmentOp::Offer(segment) => {
                 let blob = self.sealer.blob(segment);
@@ -142,29 +148,24 @@ impl JobSegments {
                 let blob = self.sealer.blob(table.segment);
                 let stored = self.shelf.to_seal(blob.id, Shape { len: blob.len }.pieces());
                 self.save_once(&table);
-                Worked::Sealed(table.segment, self.seal(&table, &stored, files))
-            }
-            SegmentOp::Refill(table) => {
-                let sealed = self.stored(table.segment).map(|it| self.refill(&table, &it, files));
+                let sealed = self.planned().map(|it| self.seal(&it, &table, &stored, files));
                 Worked::Sealed(table.segment, sealed.unwrap_or(Ok(false)))
             }
-            SegmentOp::Resume(tables) => {
-                if let Err(error) = self.resume(&tables, files) {
-                    tracing::warn!(job = %self.job, %error, "cannot seal the rest of its result from its folder");
-                }
-                Worked::Resumed
-            }
+            SegmentOp::Refill(table) => Worked::Sealed(table.segment, self.refill(&table, files)),
+            SegmentOp::Resume(segments) => Worked::Resumed(self.resume(&segments, files)),
             SegmentOp::Evict(segment) => {
                 self.shelf.end_stream(self.sealer.blob(segment).id);
                 self.stored(segment).inspect(|stored| stored.evict());
                 Worked::Evicted(segment)
             }
             SegmentOp::Release(tables) => {
-                let planned = lock(&self.state).planned.clone();
-                let hashes = tables.iter().flat_map(|table| &table.chunks).map(|chunk| chunk.0);
-                let places = |hash| planned.iter().flat_map(move |it| it.hashed.places(hash));
-                // The blocks that stay go with the folder.
-                let _ = files.release(hashes.flat_map(places));
+                if let Some(planned) = self.planned() {
+                    self.release(
+                        &planned,
+                        tables.iter().map(|it| (&**it, 0..it.chunks.len())),
+                        files,
+                    );
+                }
                 Worked::Released
             }
             SegmentOp::SyncOutput => Worked::Synced(files.sync().map_err(Into::into)),
@@ -176,16 +177,17 @@ impl JobSegments {
         *lock(&self.scout) = Scout::default();
     }
 
+    /// The inner error is the store's, which must not pass for a change of the output.
     fn plan(
         &self,
         salt: u64,
         known: Vec<Arc<Table>>,
         segment_bytes: u32,
         files: &impl JobFiles,
-    ) -> Result<Plan, Error> {
+    ) -> Result<io::Result<Plan>, Error> {
         let last = lock(&self.state).planned.clone();
         let hashed = match last {
-            Some(last) => last.hashed.clone(),
+            Some(last) => last.map(|it| it.hashed.clone()),
             None => {
                 let hashed = Arc::new(Hashed::of(files.manifest()?, files)?);
                 ReadWhole::check(hashed, files).at("out")?
@@ -193,13 +195,14 @@ impl JobSegments {
         };
         let mut all = hashed.tables(&self.sealer, salt, known, segment_bytes);
         let tables = all.iter().map(|(table, _)| table.clone()).collect();
-        let mut planned = Planned { hashed, salt, tables, pages: None };
+        let mut planned = Planned { hashed: Arc::clone(&hashed), salt, tables, pages: None };
         let Draft { tree, pages, .. } = self.draft(&planned, files)?;
         planned.pages = pages.as_ref().map(|table| table.segment);
         all.extend(pages.map(|table| (table.into(), 0)));
-        let tree = planned.hashed.clone().map(|_| tree);
-        lock(&self.state).planned = Some(planned.into());
-        Ok(Plan { tree, tables: all })
+        let tree = hashed.clone().map(|_| tree);
+        let saved = tables::save_plan(&self.shelf, self.job, &planned, files.manifest()?);
+        lock(&self.state).planned = Some(hashed.map(|_| planned.into()));
+        Ok(saved.map(|()| Plan { tree, tables: all }))
     }
 
     fn draft<'a>(
@@ -229,15 +232,20 @@ impl JobSegments {
         Some(table)
     }
 
-    fn seal(&self, table: &Table, stored: &Stored, files: &impl JobFiles) -> io::Result<bool> {
-        let Some(planned) = lock(&self.state).planned.clone() else { return Ok(false) };
+    fn seal(
+        &self,
+        planned: &Planned,
+        table: &Table,
+        stored: &Stored,
+        files: &impl JobFiles,
+    ) -> io::Result<bool> {
         let mut fault = None;
         let store = |pieces: &[Piece]| {
             let written = self.store(table, stored, pieces);
             written.map_err(|error| fault.insert(error).kind()).at(self.shelf.folder.path())
         };
         let sealed = if planned.pages == Some(table.segment) {
-            self.draft(&planned, files).and_then(|it| it.seal_pages(store)).map(|()| Sealed::Whole)
+            self.draft(planned, files).and_then(|it| it.seal_pages(store)).map(|()| Sealed::Whole)
         } else {
             let place = |chunk: &(_, _)| planned.hashed.places(chunk.0).next();
             let places: Option<Vec<_>> = table.chunks.iter().map(place).collect();
@@ -249,43 +257,29 @@ impl JobSegments {
     }
 
     /// A piece with bytes that no file has any longer is left to the mirrors.
-    fn refill(&self, table: &Table, stored: &Stored, files: &impl JobFiles) -> io::Result<bool> {
-        let planned = lock(&self.state).planned.clone();
-        let Some(planned) = planned.filter(|it| it.pages != Some(table.segment)) else {
-            return self.seal(table, stored, files);
+    fn refill(&self, table: &Table, files: &impl JobFiles) -> io::Result<bool> {
+        let Some((planned, stored)) = self.planned().zip(self.stored(table.segment)) else {
+            return Ok(false);
         };
-        self.seal_lacking(&planned.hashed, table, stored, files).map(|()| true)
-    }
-
-    /// Chunks are found by their hashes, so a hole cannot pass for one. The folder gets more holes
-    /// only on a tight disk, and only for a segment that is whole there.
-    fn resume(&self, tables: &[Table], files: &impl JobFiles) -> io::Result<()> {
-        let hashed = Hashed::of(files.manifest()?, files)?;
-        let all_bytes: u64 = tables.iter().map(|table| u64::from(table.segment.len)).sum();
-        let is_tight = self.shelf.folder.capacity()?.free / 2 < all_bytes;
-        for table in tables {
-            // The outcome does not name it, or the result has been deleted.
-            let Some(stored) = self.stored(table.segment) else { continue };
-            self.seal_lacking(&hashed, table, &stored, files)?;
-            let all = 0..Shape { len: table.segment.len.into() }.pieces();
-            if is_tight && covers(&stored.try_held()?, all) {
-                // The blocks that stay go with the folder.
-                let _ = files.release(table.chunks.iter().flat_map(|it| hashed.places(it.0)));
-            }
+        match planned.pages == Some(table.segment) {
+            true => self.seal(&planned, table, &stored, files),
+            false => self.seal_lacking(&planned, table, &stored, files, drop).map(|()| true),
         }
-        Ok(())
     }
 
+    /// Each chunk is checked against its hash, so a hole cannot pass for one. `stored_part` hears
+    /// which chunks each write has touched.
     fn seal_lacking(
         &self,
-        hashed: &Hashed,
+        planned: &Planned,
         table: &Table,
         stored: &Stored,
         files: &impl JobFiles,
+        stored_part: impl Fn(Range<usize>),
     ) -> io::Result<()> {
         let read = |chunk: usize| {
             let hash = table.chunks[chunk].0;
-            files.encrypt(&self.sealer, hash, &hashed.places(hash).next()?)
+            files.encrypt(&self.sealer, hash, &planned.hashed.places(hash).next()?)
         };
         let mut window = Window::default();
         let mut seal = |&at: &u32| {
@@ -295,6 +289,9 @@ impl JobSegments {
         let lacking = Vec::from_iter(stored.try_held()?.gaps(&all).flatten());
         for batch in lacking.chunks(PIECES_PER_CHUNK as usize) {
             self.store(table, stored, &Vec::from_iter(batch.iter().filter_map(&mut seal)))?;
+            stored_part(
+                table.chunks_in(batch[0]).start..table.chunks_in(batch[batch.len() - 1]).end,
+            );
         }
         Ok(())
     }
@@ -316,6 +313,10 @@ impl JobSegments {
         {
             tracing::debug!(job = %self.job, %error, "cannot save a segment's table");
         }
+    }
+
+    fn planned(&self) -> Option<Arc<Planned>> {
+        lock(&self.state).planned.clone().map(ReadWhole::into_inner)
     }
 
     fn stored(&self, segment: Segment) -> Option<Arc<Stored>> {

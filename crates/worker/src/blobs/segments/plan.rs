@@ -32,10 +32,18 @@ impl Hashed {
         let shape = Shape { len: spans.len() as u64 * CHUNK_BYTES as u64 };
         let hash =
             |chunk: u32| files.hash(&Place { file: None, span: spans[chunk as usize].clone() });
-        let hashes = pack::each_chunk(shape, HASHING_THREADS, hash)?;
+        Ok(Self::with_spans(pack::each_chunk(shape, HASHING_THREADS, hash)?, spans))
+    }
+
+    /// With the hashes that an earlier process found.
+    pub fn new(manifest: &Manifest, hashes: Vec<Hash>) -> Self {
+        Self::with_spans(hashes, manifest.chunks().collect())
+    }
+
+    fn with_spans(hashes: Vec<Hash>, spans: Vec<Range<u64>>) -> Self {
         let mut by_hash = Vec::from_iter(0..hashes.len() as u32);
         by_hash.sort_unstable_by_key(|&chunk| &hashes[chunk as usize]);
-        Ok(Self { hashes, spans, by_hash })
+        Self { hashes, spans, by_hash }
     }
 
     /// Everywhere that the output has this chunk.

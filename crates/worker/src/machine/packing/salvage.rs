@@ -19,37 +19,45 @@ use std::{io, mem};
 
 impl<D: Disk> Worker<D> {
     /// Takes the jobs that have something on disk, in answer to [`Effect::Sweep`]. Returns those
-    /// that need an [`Effect::Rescue`] before any other effect.
-    pub fn handle_leftovers(&mut self, mut jobs: Vec<JobId>) -> Result<Vec<JobId>> {
+    /// that need an [`Effect::Rescue`] before any other effect, and before the sweep.
+    pub fn handle_leftovers(
+        &mut self,
+        mut jobs: Vec<JobId>,
+        has_holes_of_tree: impl Fn(JobId) -> bool,
+    ) -> Result<Vec<JobId>> {
         let is_adopted = |job| self.scheduler.get(&job).is_some_and(|it| it.adopted.is_some());
         self.supervision.on_disk.extend(jobs.iter().filter(|&&job| is_adopted(job)));
         jobs.retain(|&job| !self.packers.contains_key(&job) && !is_adopted(job));
-        let mut unproven = Vec::new();
+        let (mut unproven, mut unneeded) =
+            (Vec::new(), mem::take(&mut self.outflows.ended_with_tables));
         for job in jobs {
-            let outcome = match self.state.jobs.get(&job) {
+            let has_tables = unneeded.remove(&job);
+            let (outcome, is_deleted) = match self.state.jobs.get(&job) {
                 Some(&known) if known.phase.is_final() => {
                     match self.last_verdict(job, known)?.verdict {
-                        Verdict::Ended(outcome) => Some(upgraded(outcome, None)),
-                        _ => None,
+                        Verdict::Ended(outcome) => (Some(upgraded(outcome, None)), false),
+                        // Those holes show that the deleted result had all of the folder.
+                        Verdict::Expired(it) => {
+                            (None, it.state != State::Interrupted && has_holes_of_tree(job))
+                        }
+                        _ => (None, false),
                     }
                 }
-                _ => None,
+                _ => (None, false),
             };
             let is_stored = outcome.as_ref().is_some_and(holds_all);
-            if let Some(tree @ Payload::Tree(_)) = outcome.and_then(|it| it.output)
+            if let Some(Payload::Tree(tree)) = outcome.and_then(|it| it.output)
                 && is_stored
-                && self.state.blobs.contains_key(&job)
             {
-                self.outflows.resuming.add(job, tree.blobs());
-                continue;
-            }
-            match is_stored {
-                true => self.after_commit(Step::Effect(Effect::Discard(Disposable(job)))),
-                false => unproven.push(job),
+                self.outflows.resuming.add(job, tree.segments.clone(), tree.blobs().collect());
+            } else if is_stored || is_deleted {
+                self.after_commit(Step::Effect(Effect::Discard(Disposable(job))));
+                unneeded.extend(has_tables.then_some(job));
+            } else {
+                unproven.push(job);
             }
         }
-        let unneeded = mem::take(&mut self.outflows.resuming.tables);
-        self.effects.extend(unneeded.into_keys().map(Effect::CloseSegments));
+        self.effects.extend(unneeded.into_iter().map(Effect::CloseSegments));
         Ok(unproven)
     }
 

@@ -4,8 +4,8 @@ use super::{TASKS, WORKER, witnesses::SECOND};
 use crate::{
     Violation,
     dice::Dice,
-    story::Story,
-    world::{PIECE_SENT, Sizes, Stop, Who, World},
+    story::{DAY, Story},
+    world::{Outputs, PIECE_SENT, Sizes, Stop, Who, World},
 };
 use sealrun_protocol::{JobId, job::State, message::ClientMessage};
 use sealrun_storage::fake::FakeDisk;
@@ -117,9 +117,7 @@ fn a_tight_disk_gets_its_copies_back_from_the_folder() -> Told {
 #[test]
 fn a_restart_goes_on_with_the_copy_of_a_signed_tree() -> Told {
     for seed in 0..4 {
-        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
-        story.step_until_all_has_left()?;
-        story.step_until(|story| story.count("segments: blocks given back") > 0)?;
+        let (mut story, job) = Story::with_holes(seed)?;
         story.world.stop(WORKER, Stop::Kill);
         (0..3).for_each(|node| story.world.lose_blobs(node));
         story.step_until_it_ends(job)?;
@@ -131,6 +129,59 @@ fn a_restart_goes_on_with_the_copy_of_a_signed_tree() -> Told {
             assert_eq!(story.copies(&owed, &[]), 1);
             assert!(story.copies_on_mirrors(&owed, &mirrors) >= 2);
         }
+    }
+    Ok(())
+}
+
+/// The journal has forgotten the job by then, so nothing shows that its output was delivered.
+#[test]
+fn a_backup_of_a_folder_with_holes_is_set_aside_whole() -> Told {
+    for seed in 0..3 {
+        let (mut story, job) = Story::with_holes(seed)?;
+        let backup = story.world.site(0).copy();
+        for _ in 0..3 {
+            story.calm()?;
+            story.world.leap(8 * DAY);
+        }
+        story.calm()?;
+        story.world.install(0, backup);
+        story.calm()?;
+        assert_eq!(story.world.site(0).bytes_in_holes(job), 0);
+        assert_eq!(story.outputs().is_aside(job), Some(true));
+        assert_eq!(story.disk().folder("blobs").names().expect("no fault"), [""; 0]);
+    }
+    Ok(())
+}
+
+/// Something has written over a part that only the folder and the mirrors had.
+#[test]
+fn a_folder_that_cannot_make_a_lost_segment_is_set_aside_whole() -> Told {
+    for seed in 0..3 {
+        let (mut story, job) = Story::with_holes(seed)?;
+        story.world.stop(WORKER, Stop::Kill);
+        story.outputs().spoil(job);
+        (0..3).for_each(|node| story.world.lose_blobs(node));
+        story.world.run_for(60 * SECOND)?;
+        assert_eq!(story.world.site(0).bytes_in_holes(job), 0);
+        assert_eq!(story.outputs().is_aside(job), Some(true));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_folder_of_a_deleted_tree_is_not_kept_with_holes() -> Told {
+    for seed in 0..3 {
+        let (mut story, job) = Story::with_holes(seed)?;
+        let early = story.outputs().clone();
+        story.step_until_it_ends(job)?;
+        story.world.checker.note_release(job, true);
+        story.world.query(0, ClientMessage::Delete(job));
+        story.step_until(|story| story.local_blobs().is_empty())?;
+        // The kill comes before the folder's deletion.
+        story.world.stop(WORKER, Stop::Kill);
+        *story.outputs() = early;
+        story.calm()?;
+        assert_eq!(story.outputs().is_aside(job), None);
     }
     Ok(())
 }
@@ -271,6 +322,15 @@ impl Story {
         Ok((story, job))
     }
 
+    /// Its tree is signed, and the folder has begun to turn into this disk's copy.
+    fn with_holes(seed: u64) -> Result<(Self, JobId), Violation> {
+        let (mut story, job) = Self::with_an_instrument(seed, 3)?;
+        story.step_until_all_has_left()?;
+        story.step_until(|story| story.count("segments: blocks given back") > 0)?;
+        assert!(story.world.site(0).bytes_in_holes(job) > 0);
+        Ok((story, job))
+    }
+
     fn step_until_all_has_left(&mut self) -> Told {
         self.step_until(|story| story.count(PIECE_SENT) >= PIECES - 1)?;
         assert_eq!(self.count(PLANNED), 0, "it has waited for the exit");
@@ -301,6 +361,10 @@ impl Story {
             .into_iter()
             .map(|it| it.0)
             .collect()
+    }
+
+    fn outputs(&mut self) -> &mut Outputs {
+        &mut self.world.copies[0].as_mut().expect("the only one").site.outputs
     }
 
     fn disk(&self) -> &FakeDisk {
