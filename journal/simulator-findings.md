@@ -164,3 +164,27 @@ home needed 16 seeds where it had 3.
   instrument, as it must. The plots about grants were older than that pause, and had no owner to end it. Theirs now ends only a pause that names one of the
   jobs that the plot waits for. Any other pause, and any job that stays open afterwards, still fails the seed.
   `a_guests_reagent_behind_a_killed_shim_waits_only_for_the_owner` shows both the wait and its end.
+
+## Fourteen seeds of 50,000, at 46fe29b6
+
+A model traced these. Eight showed four bugs, none of which was in a release.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 52004706, 52019866, 52036926 | [A tree's folder was kept with holes.](bugs/a-trees-folder-is-kept-with-holes.md) | The holes are filled first. |
+| 52007350, 52037564 | A left set of cancels was read after its member had been given an answer that needs no record. The worker waited a week for that request, and held every job with its key. | Such an answer to a keyed request is now noted in the journal. Memory alone would not do, since a left set can follow a restart. A timeout would let a cancelled job start. |
+| 52008511, 52017294 | A step named one source that was only left, and one that its worker had forgotten. Both permits took the left one's deadline, so the refusal took a week. | Each permit has only its own sources' deadline, and left sources form groups of their own. |
+| 52009836 | A request was saved although a withdrawn twin stood for it, since the two named their old job in different ways. The check before sending then withheld it for good. | The command answers with the twin, as it does for the same way. |
+
+In the other six, the story asked for something that the manual does not promise.
+
+| Seeds | The story's mistake | Now |
+|---|---|---|
+| 52009394, 52045911 | A step named a left request that its client knew to be turned away. The real client refuses that. | It names only open ones. |
+| 52018242 | A mirror's disk was damaged, and drains then made it the sole member. Only the reverse order was allowed a new epoch. | Both are. |
+| 52011454 | Drains left a sole mirror, which got a new disk. That is a gap, and no administrator ran `fleet status`, as the workers asked. | They do, after such a loss only. |
+| 52027022 | The guest was revoked just before a gap, and the calm forgot to let it back in. | It remembers. |
+| 52030586 | The audit waited for an answer to a request that was dated a year ahead. Its client had linked it to another machine's job, so nobody had cancelled it. | The audit leaves such a request out. |
+
+After those changes, seed 1006 lost output through the fake disk. It kept one mark of holes for each job, where a real folder has one for each blob, so writing back
+an old blob took the mark of the new one. It now keeps one for each blob.

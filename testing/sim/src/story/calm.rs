@@ -15,7 +15,9 @@ use sealrun_journal::{MirrorHealth, MirrorRole, MirrorStatus};
 use sealrun_protocol::{
     JobId,
     job::{Request, Verdict},
+    limits::MAX_LIFETIME_MS,
     message::{ClientMessage, Wait},
+    signed::Signed,
 };
 use sealrun_worker::machine::Activity;
 use std::time::Duration;
@@ -53,7 +55,17 @@ impl Story {
 
     pub(super) fn ask_again(&mut self) {
         for client in 0..CLIENTS {
-            for request in self.world.clients[client].requests.clone() {
+            let (it, far_ms) =
+                (&self.world.clients[client], self.world.true_ms() + 2 * MAX_LIFETIME_MS);
+            // One that its client found to repeat another job has needed no cancel, and is still too early.
+            let is_early = |signed: &&Signed| {
+                let entry = it.book().and_then(|book| book.job(Request::id(signed)));
+                let unanswered = entry.filter(|it| it.alias().is_some() && it.verdict().is_none());
+                unanswered
+                    .and_then(|it| it.request.as_ref())
+                    .is_some_and(|it| it.0.deadline_ms > far_ms)
+            };
+            for request in Vec::from_iter(it.requests.iter().filter(|it| !is_early(it)).cloned()) {
                 self.world.query(client, ClientMessage::Submit(request));
             }
         }

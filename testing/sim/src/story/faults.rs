@@ -151,6 +151,8 @@ impl Story {
             Fault::Cluster => {
                 world.set_draining(node, !world.nodes[node].draining);
                 self.may_have_few_members = true;
+                // Damage that nobody has found yet may now be that of a sole member.
+                world.epoch_may_change |= world.nodes.iter().any(|node| node.is_damaged);
             }
             Fault::Rush => self.meet_a_rush(node),
         }

@@ -51,12 +51,14 @@ pub fn tell(mut dice: Dice) -> Result<Report, Violation> {
 }
 
 impl Story {
-    /// Names some of the newest jobs of this client that have receipts, or are left and repeat none.
+    /// Names some of the newest jobs of this client that have receipts, or are left, open and repeat none.
     pub(super) fn submit_taker(&mut self, client: usize) {
         let user = &self.world.clients[client];
         let may_name = |job: &JobId| {
             let entry = user.book().and_then(|it| it.job(*job));
-            entry.is_some_and(|it| it.receipt.is_some() || it.left && it.key.is_none())
+            entry.is_some_and(|it| {
+                it.receipt.is_some() || it.left && it.key.is_none() && it.is_open()
+            })
         };
         let newest =
             Vec::from_iter(user.requests.iter().rev().map(Request::id).filter(may_name).take(4));

@@ -34,6 +34,8 @@ struct PoolStory {
     backups: Vec<Site>,
     /// Of the roster, since the last calm.
     has_edits: bool,
+    /// A node's disk was lost when drains may have made it a sole mirror, which is a gap.
+    may_have_gap: bool,
 }
 
 pub fn tell(dice: Dice) -> Told<Report> {
@@ -67,6 +69,9 @@ fn go_on(mut pool: PoolStory, sizes: Sizes) -> Told<Report> {
         pool.storm(harm)?;
         if pool.world().dice.percent(20) {
             pool.leave_one_off_for_weeks()?;
+        }
+        if std::mem::take(&mut pool.may_have_gap) {
+            pool.vouch_for_the_roster()?;
         }
         pool.calm()?;
         pool.story().judge_takers()?;
@@ -104,7 +109,7 @@ impl PoolStory {
         fleet.story.world.has_pipelines = true;
         fleet.set_up()?;
         fleet.edit(ADA, |edit| edit.allow(Grant::of_all("ada")).map(|()| Confirmed::default()))?;
-        let mut pool = Self { fleet, backups: Vec::new(), has_edits: false };
+        let mut pool = Self { fleet, backups: Vec::new(), has_edits: false, may_have_gap: false };
         MEMBERS.into_iter().try_for_each(|member| pool.install(member, slots))?;
         pool.set_members(MEMBERS);
         pool.fleet.wait_for_laptops()?;
@@ -177,11 +182,15 @@ impl PoolStory {
     fn vouch_for_the_roster(&mut self) -> Told {
         self.story().end_faults();
         self.world().everyone().into_iter().for_each(|who| self.world().switch_on(who));
+        let had_edits = self.has_edits;
         for admin in [BOB, ADA, BOB] {
             self.spread_edits()?;
             self.fleet.edit(admin, |_| Ok(Confirmed::default()))?;
         }
-        self.spread_edits()
+        self.spread_edits()?;
+        // The guest may be revoked, until the calm.
+        self.has_edits = had_edits;
+        Ok(())
     }
 
     fn spread_edits(&mut self) -> Told {

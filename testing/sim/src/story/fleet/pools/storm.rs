@@ -121,7 +121,10 @@ impl PoolStory {
         let (backup, world) = (self.any_backup(copy), self.world());
         let spare = if copy < COPIES { (copy + 1) % COPIES } else { SPARE };
         let (to, site, names) = match world.dice.below(8) {
-            0 => return self.fleet.replace_a_disk(),
+            0 => {
+                self.may_have_gap |= self.story().may_have_few_members;
+                return self.fleet.replace_a_disk();
+            }
             1 => (copy, world.site(copy).emptied(), ["pool: wiped", "pool: a member wiped"]),
             2..5 => (copy, backup, ["pool: restored", "pool: a member restored"]),
             choice => {
