@@ -203,6 +203,24 @@ impl<D: Disk> Journal<D> {
         self.committed
     }
 
+    /// The last committed entry that every member has. `None` if one is silent, or if every
+    /// commit needs them all anyway.
+    pub fn held_by_all(&self) -> Option<u64> {
+        let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
+            return None;
+        };
+        let answers = |member: &Member| !self.mirrors.peers.is_silent(member.address);
+        let count = manifest.members.len();
+        (quorum::size(count) < count && manifest.members.iter().all(answers))
+            .then(|| leader.held_by_all(manifest, &self.mirrors).min(self.committed))
+    }
+
+    /// From now on the witness is sent each entry as soon as it is committed.
+    pub fn prepare_to_stop(&mut self) {
+        self.mirrors.peers.is_stopping = true;
+        self.wake();
+    }
+
     /// Any entry from [`Self::first_seq`] to [`Self::last_seq`]. The journal's own are `None`.
     pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {
         self.log.read(seq)

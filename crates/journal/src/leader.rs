@@ -112,6 +112,11 @@ impl Leader {
         if committed >= self.first_entry && manifest.joint().is_none() { committed } else { 0 }
     }
 
+    /// The last entry that every member has, or 0.
+    pub fn held_by_all(&self, manifest: &Manifest, mirrors: &Mirrors) -> u64 {
+        manifest.members.iter().map(|member| self.counted(member, mirrors)).min().unwrap_or(0)
+    }
+
     pub fn reaches_majority(&self, manifest: &Manifest, mirrors: &Mirrors, now: Duration) -> bool {
         let follows =
             |m: &Member| mirrors.peers.is_reachable(m.address, now) && self.counted(m, mirrors) > 0;

@@ -15,6 +15,7 @@ use sealrun_protocol::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     sync::Arc,
     time::Duration,
 };
@@ -24,12 +25,16 @@ const MAX_CHECKS: usize = 1024;
 /// More than any set has.
 const MAX_SUCCESSORS: usize = 16;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// A member that is up has answered by then, and a reader has yet to turn to the next mirror.
+const SILENCE: Duration = Duration::from_millis(200);
 
 /// The checks that are under way, each for a read `R`.
 pub struct Checks<R> {
     open: BTreeMap<[u64; 2], Check<R>>,
     /// Each read whose check is over, with what to serve it by, or `None` to refuse it.
     verdicts: VecDeque<(R, Option<Checked>)>,
+    /// The checks that have just met with silence.
+    stalls: VecDeque<[u64; 2]>,
     commands: VecDeque<LinkCommand>,
     losses: Losses,
     rng: Rng,
@@ -44,6 +49,18 @@ pub struct Checked {
     pub settles_absence: bool,
     /// The latest [`Word::revocation`].
     pub revocation: Option<u64>,
+    /// The nodes of the members that have not answered, if the check gave up on settling an absence.
+    pub silent: Option<Vec<String>>,
+}
+
+/// What a read needs of the other members, beyond a majority.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    Nothing,
+    /// That they [settle an absence](Check::settles_absence).
+    Settling,
+    /// The same, unless the rest are silent. Less is served then.
+    SettlingOrSilence,
 }
 
 /// What this mirror's operator and the relay's host have given up for good.
@@ -62,8 +79,8 @@ struct Check<R> {
     /// The relay's list, as given after the read arrived.
     listed: Option<Arc<[Listed]>>,
     has_asked_for_list: bool,
-    /// A majority will not do unless it also [settles the absence](Self::settles_absence).
-    is_after_absence: bool,
+    need: Need,
+    has_met_silence: bool,
     is_backup: bool,
     began_at: Duration,
     retry_at: Duration,
@@ -77,9 +94,9 @@ struct Listed {
 
 impl<R> Checks<R> {
     pub fn new(lost_mirrors: Vec<Address>, rng: Rng) -> Self {
-        let (open, verdicts, commands) = Default::default();
+        let (open, verdicts, stalls, commands) = Default::default();
         let losses = Losses { mirrors: lost_mirrors, nodes: Vec::new() };
-        Self { open, verdicts, commands, losses, rng }
+        Self { open, verdicts, stalls, commands, losses, rng }
     }
 
     /// A question for a read that has just arrived.
@@ -110,7 +127,7 @@ impl<R> Checks<R> {
         read: R,
         policy: Policy,
         own: Word,
-        is_after_absence: bool,
+        need: Need,
         is_backup: bool,
         now: Duration,
     ) {
@@ -126,7 +143,8 @@ impl<R> Checks<R> {
             asked: BTreeSet::new(),
             listed: None,
             has_asked_for_list: false,
-            is_after_absence,
+            need,
+            has_met_silence: false,
             is_backup,
             began_at: now,
             retry_at: now + FIRST_RETRY,
@@ -179,7 +197,7 @@ impl<R> Checks<R> {
             LinkEvent::Mirrors(list) => {
                 self.losses.nodes.retain(|node| list.iter().all(|info| info.node != *node));
                 let listed = Arc::from_iter(list.iter().map(Listed::from));
-                for check in std::mem::take(&mut self.open).into_values() {
+                for check in mem::take(&mut self.open).into_values() {
                     self.advance(Check { listed: Some(Arc::clone(&listed)), ..check });
                 }
             }
@@ -194,6 +212,9 @@ impl<R> Checks<R> {
         {
             check.retry_at = (now + (now - check.began_at)).min(check.began_at + CHECK_PATIENCE);
             check.asked = check.asked.iter().copied().filter(|&it| check.has_heard(it)).collect();
+            if now >= check.began_at + SILENCE && !mem::replace(&mut check.has_met_silence, true) {
+                self.stalls.push_back(check.question.nonce);
+            }
             // A silent member may have a new disk by now.
             self.list_mirrors();
             self.advance(check);
@@ -212,19 +233,29 @@ impl<R> Checks<R> {
         self.verdicts.pop_front()
     }
 
+    /// A read that silence holds up, and whose. Each is named once.
+    pub fn poll_stall(&mut self) -> Option<(&R, Vec<String>)> {
+        let mut stalls = std::iter::from_fn(|| self.stalls.pop_front());
+        let check = stalls.find_map(|nonce| self.open.get(&nonce))?;
+        Some((&check.read, check.silent(&self.losses)))
+    }
+
     /// Ends the check, or asks whoever it still needs.
     fn advance(&mut self, mut check: Check<R>) {
         if let Some(is_current) = check.verdict(&self.losses) {
+            let settles_absence = check.settles_absence(&self.losses);
+            let has_given_up = check.need != Need::Nothing && !settles_absence;
             let checked = Checked {
                 undeleted_since: check.undeleted_since(),
-                settles_absence: check.settles_absence(&self.losses),
+                settles_absence,
+                silent: has_given_up.then(|| check.silent(&self.losses)),
                 revocation: check.words.values().filter_map(|word| word.revocation).max(),
                 policy: check.policy,
             };
             return self.verdicts.push_back((check.read, is_current.then_some(checked)));
         }
         let is_wide = check.is_wide(&self.losses) || check.needs_bulletins();
-        if is_wide && !std::mem::replace(&mut check.has_asked_for_list, true) {
+        if is_wide && !mem::replace(&mut check.has_asked_for_list, true) {
             self.list_mirrors();
         }
         let members = check.policy.seats().flat_map(|it| [Some(it.0), check.replacement(it)]);
@@ -260,7 +291,10 @@ impl<R> Check<R> {
             let agreeing = left.iter().filter(|seat| self.agrees(seat.0)).count();
             agreeing >= quorum::size(set.len()).min(left.len())
         };
-        let is_settled = !self.is_after_absence || self.settles_absence(losses);
+        let may_give_up = self.need == Need::SettlingOrSilence && self.has_met_silence;
+        let is_settled = self.need == Need::Nothing
+            || self.settles_absence(losses)
+            || may_give_up && self.is_undisputed();
         if is_settled && self.policy.members.iter().all(has_vouched) {
             if self.needs_bulletins() && !self.has_heard_most_nodes() {
                 return None;
@@ -279,7 +313,19 @@ impl<R> Check<R> {
             self.policy.seats().all(|seat| word(seat).is_some() || self.is_lost(seat, losses));
         let has_one_stayed =
             self.policy.seats().filter_map(word).any(|word| word.has_stayed == Some(true));
-        (has_heard_all || has_one_stayed) && self.words.keys().all(|mirror| self.agrees(*mirror))
+        (has_heard_all || has_one_stayed) && self.is_undisputed()
+    }
+
+    fn is_undisputed(&self) -> bool {
+        self.words.keys().all(|mirror| self.agrees(*mirror))
+    }
+
+    /// Each by its node, or by its address if it is a lab's own.
+    fn silent(&self, losses: &Losses) -> Vec<String> {
+        let is_silent =
+            |seat: &&Seat| !self.words.contains_key(&seat.0) && !self.is_lost(seat, losses);
+        let name = |Seat(mirror, node): &Seat| node.clone().unwrap_or_else(|| mirror.to_string());
+        self.policy.seats().filter(is_silent).map(name).collect()
     }
 
     /// The members alone will not do where the relay's other mirrors hold the roster, or where the

@@ -4,7 +4,7 @@ use crate::{Error, store::Store};
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope,
-    mailbox::{ByteTag, Deposit, Message, Search, Slip},
+    mailbox::{ByteTag, Deposit, Everywhere, Message, Search, Slip},
     route::{Datagram, Route},
 };
 use sealrun_storage::Disk;
@@ -41,11 +41,24 @@ pub fn filed_under<D: Disk>(
     Ok(slips.into_iter().rfind(|slip| slip.0.contains(tag)))
 }
 
+/// The last entry that every member is known to have held.
+pub fn held_everywhere<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<u64, Error> {
+    let note = filed_under(store, worker, &Everywhere::tag())?.and_then(Everywhere::in_slip);
+    Ok(note.unwrap_or_default().0)
+}
+
+/// Tells a reader whose word a deposit waits for.
+pub fn held_back(worker: Address, silent: Vec<String>, to: Route) -> Datagram {
+    Datagram::new(to, Envelope::Mailbox(Message::HeldBack(worker, silent)).encode())
+}
+
 /// The datagrams that answer a search. A reader who is not allowed is told that there is nothing.
+/// With `awaited`, only what [every member has held](Everywhere) is served.
 pub fn search<D: Disk>(
     store: &mut Store<D>,
     search: &Search,
     is_allowed: bool,
+    awaited: Option<Vec<String>>,
     from: Route,
 ) -> Result<Vec<Datagram>, Error> {
     let Search { worker, number, .. } = *search;
@@ -55,7 +68,8 @@ pub fn search<D: Disk>(
     };
     let (mut letters, mut outcomes) = <(Reader, Reader)>::default();
     let (mut datagrams, mut served, mut bytes, mut tried) = (Vec::new(), Vec::new(), 0, 0);
-    let mut slips = Vec::new();
+    let (mut slips, mut has_held_back) = (Vec::new(), false);
+    let last = if awaited.is_some() { held_everywhere(store, worker)? } else { u64::MAX };
     for tag in search.wanted() {
         if bytes >= ANSWER_BYTES || letters.read_bytes + outcomes.read_bytes >= READ_BYTES {
             break;
@@ -63,6 +77,10 @@ pub fn search<D: Disk>(
         tried += 1;
         let filed = store.worker(&worker).and_then(|it| it.slip_entry(tag));
         let Some(seq) = filed.filter(|_| !served.contains(tag) && is_allowed) else { continue };
+        if seq > last {
+            has_held_back = true;
+            continue;
+        }
         if letters.seq != seq {
             slips = Slip::all_in(letters.read(store, worker, seq)?);
         }
@@ -76,6 +94,7 @@ pub fn search<D: Disk>(
             datagrams.push(datagram(Message::Found(worker, deposit.letter.len() as u32), data));
         }
     }
+    datagrams.extend(awaited.filter(|_| has_held_back).map(|it| held_back(worker, it, from)));
     datagrams.push(datagram(Message::Searched(worker, number, tried), Bytes::new()));
     Ok(datagrams)
 }

@@ -42,6 +42,12 @@ impl Trust {
         self.standing == Standing::Good
     }
 
+    /// Its node is known to be forgotten, and the worker has not come back to it.
+    pub fn is_left_out_by(&self, worker: Address) -> bool {
+        self.standing == Standing::Forgotten && !self.writers.contains(&worker)
+    }
+
+    /// If not, it serves at most those that every member has held.
     pub fn may_serve_deposits_of(&self, worker: Address) -> bool {
         self.is_good() || self.writers.contains(&worker)
     }

@@ -8,6 +8,7 @@
 //! client                       mirror
 //!   Search                 ->
 //!                          <-  Found, with the deposit as its data, for each that it has
+//!                          <-  HeldBack, if any must wait
 //!                          <-  Searched
 //!   Locate                 ->
 //!                          <-  Located
@@ -70,6 +71,11 @@ pub struct Deposit {
     pub attached: Option<(u64, u32)>,
 }
 
+/// A worker's note that every member has held its log up to this entry. A new epoch begins on the
+/// best log that survives, so none that has any of those members can replace an outcome in that part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Everywhere(pub u64);
+
 /// What the reader gets. The signatures in it are still to be checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Letter {
@@ -125,6 +131,10 @@ pub enum Message {
     AskKeys(#[n(0)] Search),
     #[n(6)]
     Keys(#[n(0)] Box<crate::key_list::SignedWord>),
+    /// The mirror has a deposit from this worker that it may not serve until it has heard these nodes
+    /// or mirrors. With none named, it waits for some other node of the relay.
+    #[n(7)]
+    HeldBack(#[n(0)] Address, #[n(1)] Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -204,6 +214,23 @@ impl Slip {
         let body = attachments.strip_prefix(&SLIPS).and_then(|rest| rest.get(4..));
         let slips = body.and_then(|body| codec::decode_prefix(body).ok());
         slips.map(|(slips, _)| slips).unwrap_or_default()
+    }
+}
+
+impl Everywhere {
+    pub fn tag() -> ByteTag {
+        let hash = Hash::labelled("sealrun/1/everywhere", &[]).0;
+        Tag::into(std::array::from_fn(|index| hash[index]))
+    }
+
+    pub fn slip(self) -> Slip {
+        let mut letter = self.0.to_be_bytes().to_vec();
+        letter.resize(BYTES_PER_TAG as usize, 0);
+        crate::policy::notice(Self::tag(), letter)
+    }
+
+    pub fn in_slip(Slip(_, deposit): Slip) -> Option<Self> {
+        Some(Self(u64::from_be_bytes(*deposit?.letter.first_chunk()?)))
     }
 }
 

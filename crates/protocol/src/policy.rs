@@ -417,7 +417,7 @@ pub fn tombstone_tag(blob: BlobId) -> ByteTag {
 }
 
 /// A slip for the mirrors themselves. Its reader is nobody's address.
-fn notice(tag: ByteTag, letter: Vec<u8>) -> Slip {
+pub(crate) fn notice(tag: ByteTag, letter: Vec<u8>) -> Slip {
     Slip(vec![tag], Some(Deposit { reader: Address::default(), needs: 0, letter, attached: None }))
 }
 

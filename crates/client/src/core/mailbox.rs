@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(2);
 const MOST_GROWTH: u32 = 16;
 const MAX_RECEIVED: usize = 1024;
+/// Of the names that a mirror gives for its silent fellows, which anybody could have made up.
+const MAX_NAMES_CHARS: usize = 200;
 
 /// What a client keeps of one worker's mailbox.
 #[derive(Default)]
@@ -47,6 +49,8 @@ pub(super) struct Mailbox {
     repeats: u32,
     rest_until: Duration,
     last_number: u64,
+    /// Whose word a deposit waits for, and the round in which a mirror last said so.
+    held_back: Option<(String, u64)>,
     /// Outcomes without a key that have come, and so need no deposit.
     received: Vec<JobId>,
     received_due_at: Option<Duration>,
@@ -109,6 +113,13 @@ impl Core {
     /// Whether the worker's mirrors are being asked for something, and may still answer.
     pub fn is_searching(&self, worker: Address) -> bool {
         self.peers.get(&worker).is_some_and(|peer| peer.mailbox.round.is_some())
+    }
+
+    /// Whose word the mirrors need, if they have said that they hold back something that is sought.
+    pub fn held_back_for(&self, worker: Address) -> Option<&str> {
+        let mailbox = &self.peers.get(&worker)?.mailbox;
+        let (whom, round) = mailbox.held_back.as_ref().filter(|_| !mailbox.sought.is_empty())?;
+        (mailbox.rounds_ended <= round + 1).then_some(whom)
     }
 
     /// Whether the worker is absent, and its mirrors have no more to say.
@@ -193,6 +204,16 @@ impl Core {
                     (members, knows_rows == Some(true)),
                     now,
                 ),
+            Message::HeldBack(worker, silent) => {
+                let names = silent.join(" and ");
+                let whom = match silent.is_empty() {
+                    true => "a node of the relay that is down".into(),
+                    false => names.escape_debug().take(MAX_NAMES_CHARS).collect(),
+                };
+                let mailbox = &mut self.peers.get_mut(&worker)?.mailbox;
+                mailbox.held_back = Some((whom, mailbox.rounds_ended));
+                Some(())
+            }
             Message::Keys(word) => {
                 self.handle_key_word(&word, now);
                 Some(())

@@ -288,7 +288,7 @@ impl Feed {
             return None;
         }
         let since = *follower.owed_since.get_or_insert(peers.clock.now());
-        let lag = match is_resting {
+        let lag = match is_resting && !peers.is_stopping {
             true if peers.is_rush && committed - follower.next < FEW_ENTRIES => {
                 WITNESS_LAG_IN_A_RUSH
             }

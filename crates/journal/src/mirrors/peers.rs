@@ -35,6 +35,8 @@ pub(crate) struct Peers {
     pub link: Result<Duration, String>,
     /// By the relay's word.
     pub is_rush: bool,
+    /// The worker is about to stop, so the witness is not left to lag.
+    pub is_stopping: bool,
     /// A mirror has lost its session, and the journal's user has yet to hear of it.
     pub saw_restart: bool,
     /// Likewise those that knew the log, and no longer do.
@@ -66,6 +68,7 @@ impl Peers {
             unsent: Unsent::default(),
             link: Err("not connected yet".into()),
             is_rush: false,
+            is_stopping: false,
             saw_restart: false,
             forgetful: BTreeSet::new(),
             lost_at: None,

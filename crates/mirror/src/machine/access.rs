@@ -3,7 +3,7 @@
 use super::{Mirror, has_gone_back};
 use crate::{
     Error,
-    checks::Checked,
+    checks::{Checked, Need},
     mailbox, registers,
     store::Worker,
     survey::{Ask, Topic},
@@ -71,18 +71,18 @@ impl<D: Disk> Mirror<D> {
             | Read::Copy(..) => true,
         };
         let policy = if is_worthwhile { self.policy_to_serve_by(&read)? } else { None };
-        let Some(policy) = policy else { return self.serve(read, None, now) };
+        let Some(policy) = policy else { return self.refuse(read, now) };
         if policy.rules.are_unknown && !matches!(read, Read::Audit(_)) {
             tracing::warn!(%worker, "refused a read: this worker's policy needs a newer sealrun");
-            return self.serve(read, None, now);
+            return self.refuse(read, now);
         }
         let claim = match read {
             Read::Backup { holder, .. } => match policy.rules.backup_of(holder) {
-                None => return self.serve(read, None, now),
+                None => return self.refuse(read, now),
                 Some(_) if policy.members.is_empty() => Some(Claim::Owner(holder)),
                 Some(backup) => backup.fleet.map(|fleet| Claim::Administrator { holder, fleet }),
             },
-            _ if policy.members.is_empty() => return self.serve(read, None, now),
+            _ if policy.members.is_empty() => return self.refuse(read, now),
             _ => None,
         };
         let parties = [self.identity.address(), worker];
@@ -92,10 +92,13 @@ impl<D: Disk> Mirror<D> {
         };
         let question = self.checks.question(parties, &policy, claim, read.blob(), reader);
         let own = self.word(question, Some(&policy).filter(|it| !it.members.is_empty()))?;
-        let is_after_absence =
-            matches!(read, Read::Search(..) | Read::Audit(_)) && self.was_away_from(worker);
+        let need = match read {
+            Read::Search(..) if self.was_away_from(worker) => Need::SettlingOrSilence,
+            Read::Audit(_) if self.was_away_from(worker) => Need::Settling,
+            _ => Need::Nothing,
+        };
         let is_backup = matches!(read, Read::Backup { .. });
-        self.checks.begin(read, policy, own, is_after_absence, is_backup, now.tick);
+        self.checks.begin(read, policy, own, need, is_backup, now.tick);
         Ok(())
     }
 
@@ -125,6 +128,12 @@ impl<D: Disk> Mirror<D> {
     /// Serves or refuses each read whose check is over.
     pub(super) fn serve_checked(&mut self, now: Now) -> Result<(), Error> {
         self.commands.extend(std::iter::from_fn(|| self.checks.poll_command()));
+        while let Some((read, silent)) = self.checks.poll_stall() {
+            if let (Read::Search(search, from), false) = (read, silent.is_empty()) {
+                let notice = mailbox::held_back(search.worker, silent, *from);
+                self.commands.push_back(LinkCommand::Send(notice));
+            }
+        }
         while let Some((read, checked)) = self.checks.poll_verdict() {
             let own = self.policy_to_serve_by(&read)?;
             if checked
@@ -163,6 +172,7 @@ impl<D: Disk> Mirror<D> {
             }
             let is_member =
                 |it: &Policy| it.members.is_empty() || it.names(self.identity.address());
+            let silent = checked.as_mut().and_then(|it| it.silent.take());
             let checked = checked.map(|it| it.policy).filter(is_member);
             let rules = match (checked, own) {
                 (Some(checked), Some(own)) if own.version >= checked.version => Some(own.rules),
@@ -171,18 +181,32 @@ impl<D: Disk> Mirror<D> {
                     .filter(|rules| rules.last_deletion == own.rules.last_deletion),
                 _ => None,
             };
-            self.serve(read, rules.as_ref(), now)?;
+            self.serve(read, rules.as_ref(), silent, now)?;
         }
         Ok(())
     }
 
-    fn serve(&mut self, read: Read, rules: Option<&Rules>, now: Now) -> Result<(), Error> {
+    fn refuse(&mut self, read: Read, now: Now) -> Result<(), Error> {
+        self.serve(read, None, None, now)
+    }
+
+    /// `silent` is as in [`Checked`].
+    fn serve(
+        &mut self,
+        read: Read,
+        rules: Option<&Rules>,
+        silent: Option<Vec<String>>,
+        now: Now,
+    ) -> Result<(), Error> {
         match read {
             // A deposit speaks only of what was committed before it, so no sync is awaited.
             Read::Search(search, from) => {
                 let is_allowed =
                     self.clearance(search.worker, rules, search.reader.address(), now)?.is_some();
-                let datagrams = mailbox::search(&mut self.store, &search, is_allowed, from)?;
+                let may_be_forgotten = !self.trust.may_serve_deposits_of(search.worker);
+                let awaited = silent.or(may_be_forgotten.then(Vec::new));
+                let datagrams =
+                    mailbox::search(&mut self.store, &search, is_allowed, awaited, from)?;
                 self.commands.extend(datagrams.into_iter().map(LinkCommand::Send));
             }
             Read::Keys(question, from) if rules.is_some() => {

@@ -25,7 +25,7 @@ impl<D: Disk> Mirror<D> {
             Ok(Envelope::Call(sealed, opening)) => (sealed, opening),
             Ok(Envelope::Mailbox(Message::Search(search))) => {
                 // The reader asks again, as of a mirror that is down.
-                if !self.trust.may_serve_deposits_of(search.worker)
+                if self.trust.is_left_out_by(search.worker)
                     && mailbox::may_find(&self.store, &search)
                 {
                     return Ok(());

@@ -1,9 +1,12 @@
 //! Leaves committed outcomes on the mirrors, for users to collect while the worker is off.
 //!
-//! A keyed job is always deposited, since any of its user's machines may ask for the key. Another is
+//! A keyed or large result is always deposited, since any of its user's machines may ask for it. Another is
 //! deposited unless a client says in time that it has the outcome. A deposit is a slip in a later
 //! journal entry, so it is copied, counted and trimmed with the log, and it points to an outcome that
 //! is an attachment rather than repeat it.
+
+mod spread;
+mod untold;
 
 use super::{
     Mode, Result, Worker,
@@ -23,15 +26,19 @@ use sealrun_protocol::{
     timers::{DEPOSIT_GRACE, RUSH_DELAY},
 };
 use sealrun_storage::Disk;
+use spread::Spread;
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
     mem,
     time::Duration,
 };
+use untold::Untold;
 
-/// How long a keyed job's deposit waits for a commit to share.
-const SHARING: Duration = Duration::from_millis(250);
-/// Both waits grow by this many commits. Slow ones show that clients' words are slow too, and that
+/// How long an outcome waits for its deposit, if that is stuck.
+const DEPOSIT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a stop waits for the last member to have every deposit.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
+/// The waits for deposits grow by this many commits. Slow ones show that clients' words are slow too, and that
 /// the relay has no time to spare.
 const EXTRA_COMMITS: u32 = 4;
 const LONGEST_EXTRA: Duration = Duration::from_secs(10);
@@ -49,8 +56,10 @@ const NOTE_BYTES: usize = 512;
 
 #[derive(Default)]
 pub struct Mailbox {
-    /// In the order of their commits.
-    keyed: VecDeque<Waiting>,
+    pub untold: Untold,
+    spread: Spread,
+    /// Keyed and large results, in the order of their commits.
+    prompt: VecDeque<Waiting>,
     /// The other outcomes, likewise. One that is not in `awaited` has reached its user.
     waiting: VecDeque<Waiting>,
     awaited: HashSet<JobId>,
@@ -95,7 +104,14 @@ impl Mailbox {
         self.keyless.remove(job);
     }
 
-    pub fn note_committed(&mut self, seq: u64, records: &[Record], state: &State, now: Duration) {
+    /// `patience` is how long an outcome may wait for its deposit.
+    pub fn note_committed(
+        &mut self,
+        (seq, records): (u64, &[Record]),
+        state: &State,
+        now: Duration,
+        patience: Duration,
+    ) {
         self.noted = seq;
         for record in records {
             let Some(job) = record.ended() else { continue };
@@ -103,18 +119,21 @@ impl Mailbox {
             if matches!(record, Record::Stored(stored) if stored.unmoved.is_some()) {
                 continue;
             }
-            if state.jobs.get(&job).is_some_and(|known| known.key_scope.is_some()) {
-                self.keyed.push_back(Waiting { job, seq, due: now });
+            if is_prompt(&job, state) {
+                self.prompt.push_back(Waiting { job, seq, due: now });
+                if !state.filings.jobs.contains_key(&job) && !state.pools.is_child(&job) {
+                    self.untold.hold(job, now + patience);
+                }
             } else if self.awaited.insert(job) {
                 self.waiting.push_back(Waiting { job, seq, due: now.max(self.quiet_until) });
             }
         }
     }
 
-    /// The next job to deposit, and whether a commit has brought it up. One without a key must have
+    /// The next job to deposit, and whether a commit has brought it up. A small one without a key must have
     /// waited since `before`.
     fn pop(&mut self, before: Option<Duration>, has_spare_room: bool) -> Option<(JobId, bool)> {
-        if let Some(Waiting { job, .. }) = self.keyed.pop_front() {
+        if let Some(Waiting { job, .. }) = self.prompt.pop_front() {
             return Some((job, true));
         } else if let Some(job) = self.overdue.pop_front_if(|_| has_spare_room) {
             return Some((job, false));
@@ -125,7 +144,7 @@ impl Mailbox {
     }
 
     fn oldest(&self) -> impl Iterator<Item = &Waiting> {
-        self.keyed.front().into_iter().chain(self.waiting.front())
+        self.prompt.front().into_iter().chain(self.waiting.front())
     }
 
     fn forget(&mut self, job: &JobId) {
@@ -153,6 +172,9 @@ impl<D: Disk> Worker<D> {
         mailbox.overdue.extend(owed.into_iter().map(|(_, job)| job));
         (mailbox.noted, mailbox.doubts_all) = (self.journal.last_seq(), true);
         mailbox.is_catching_up = filings.through.is_some() && !mailbox.overdue.is_empty();
+        if !filings.jobs.is_empty() {
+            mailbox.spread.cover(self.journal.committed(), false, self.now.tick);
+        }
     }
 
     /// Records the key that a session has offered. Somebody who has only asked for the card, and has
@@ -174,13 +196,11 @@ impl<D: Disk> Worker<D> {
         }
     }
 
-    /// A client of `user` has these outcomes. It has no byte of a large result yet, which another
-    /// machine may collect.
+    /// A client of `user` has these outcomes.
     pub(super) fn note_received(&mut self, user: Address, jobs: Vec<JobId>) {
         for job in jobs {
             if self.state.job_of(user, &job).is_some()
                 && !self.state.filings.jobs.contains_key(&job)
-                && !self.state.blobs.contains_key(&job)
             {
                 self.mailbox.forget(&job);
             }
@@ -215,12 +235,56 @@ impl<D: Disk> Worker<D> {
 
     /// When [`Self::tend_mailbox`] has something to do that no other event brings about.
     pub(super) fn deposits_due_at(&self) -> Option<Duration> {
+        let timers = [self.next_deposit_at(), self.next_note_at(), self.awaits_spread_until()];
+        timers.into_iter().flatten().chain(self.mailbox.untold.poll_timeout()).min()
+    }
+
+    /// A stopping worker may stay off through an outage of the relay, so it notes what it can.
+    pub(super) fn awaits_spread_until(&self) -> Option<Duration> {
+        let at = self.progress_at + SPREAD_PATIENCE;
+        let is_awaited = self.mode == Mode::Stopping && !self.mailbox.spread.is_noted();
+        (is_awaited && self.now.tick < at && self.journal.held_by_all().is_some()).then_some(at)
+    }
+
+    pub(super) fn deposit_patience(&self) -> Duration {
+        self.stretched(DEPOSIT_PATIENCE)
+    }
+
+    pub(super) fn handle_deposited(&mut self, job: JobId) {
+        let (seq, is_prompt) = (self.journal.committed(), is_prompt(&job, &self.state));
+        self.mailbox.spread.note_committed(seq, is_prompt, self.now.tick);
+        self.tell(job);
+    }
+
+    fn tell(&mut self, job: JobId) {
+        if self.mailbox.untold.release(&job) {
+            self.publish_outcome(job);
+        }
+    }
+
+    fn next_note_at(&self) -> Option<Duration> {
+        let due_at = self.mailbox.spread.due_at(self.journal.held_by_all()?)?;
+        let due_at = match self.mode {
+            Mode::Stopping => self.now.tick,
+            _ => due_at.max(self.mailbox.quiet_until),
+        };
+        (self.may_deposit() && self.journal.has_spare_room()).then_some(due_at)
+    }
+
+    fn note_spread(&mut self) -> Result {
+        let is_due = self.next_note_at().is_some_and(|at| at <= self.now.tick);
+        let Some(held) = self.journal.held_by_all().filter(|_| is_due) else { return Ok(()) };
+        let note = self.mailbox.spread.take_note(held, self.now.tick);
+        self.leave_slip(note.slip(), NOTE_BYTES)
+    }
+
+    fn next_deposit_at(&self) -> Option<Duration> {
         let mailbox = &self.mailbox;
-        let keyed = mailbox.keyed.front().map(|first| first.due + self.stretched(SHARING));
+        let prompt = mailbox.prompt.front().map(|first| first.due);
         let unheard =
             mailbox.waiting.front().map(|first| first.due + self.stretched(DEPOSIT_GRACE));
         let due_at =
-            match keyed.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
+            match prompt.into_iter().chain(unheard.map(|at| at.max(mailbox.rest_until))).min() {
                 _ if self.owes_deposits() => self.now.tick,
                 Some(_) if self.mode == Mode::Stopping => self.now.tick,
                 due_at => due_at?,
@@ -231,14 +295,18 @@ impl<D: Disk> Worker<D> {
     /// Call it before each flush, so that a withdrawal commits together with its cause.
     pub(super) fn tend_mailbox(&mut self) -> Result {
         self.withdraw_wrong_deposits()?;
-        while self.mailbox.withheld.front().is_some_and(|job| !self.is_withheld(job)) {
+        while self.mailbox.withheld.front().is_some_and(|job| !self.awaits_its_key(job)) {
             self.mailbox.overdue.extend(self.mailbox.withheld.pop_front());
         }
-        let is_due = self.deposits_due_at().is_some_and(|at| at <= self.now.tick);
+        let is_due = self.next_deposit_at().is_some_and(|at| at <= self.now.tick);
         // A commit that is made anyway takes along what has waited long enough.
         if is_due || self.is_flush_due() {
             self.make_deposits()?;
         }
+        while let Some(job) = self.mailbox.untold.overdue(self.now.tick) {
+            self.tell(job);
+        }
+        self.note_spread()?;
         let Mailbox { noted, is_catching_up, .. } = self.mailbox;
         let through = self.mailbox.oldest().map(|first| first.seq - 1).fold(noted, u64::min);
         if !is_catching_up && self.state.filings.through != Some(through) && self.is_flush_due() {
@@ -287,6 +355,9 @@ impl<D: Disk> Worker<D> {
             mailbox.rest_until = self.now.tick + DEPOSIT_GRACE / 4;
             let is_carried = is_by_commit && self.state.filings.jobs.contains_key(&job);
             self.deposit(job, is_carried, &mut last_read)?;
+            if self.state.filings.of(&job).is_none() {
+                self.tell(job);
+            }
             if !is_by_commit {
                 self.note_progress();
             }
@@ -347,7 +418,7 @@ impl<D: Disk> Worker<D> {
         let Some(known) = known.filter(|it| is_committed(it.first_seq.max(it.last_seq))) else {
             return Ok(());
         };
-        if self.is_withheld(&job) {
+        if self.awaits_its_key(&job) {
             self.mailbox.withheld.push_back(job);
             return Ok(());
         }
@@ -383,7 +454,7 @@ impl<D: Disk> Worker<D> {
         let place = attachment.map(|(_, start)| (known.last_seq, start));
         self.post_loan(job, &filing, letter.attached.zip(place))?;
         self.post(letter, &filing, place)?;
-        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))?;
+        self.record_filing(job, filing)?;
         if is_carried {
             let bytes = self.result_bytes(job, known.last_seq)?;
             self.commits.note_served(bytes as u64);
@@ -430,7 +501,14 @@ impl<D: Disk> Worker<D> {
             self.post_loan(job, &filing, None)?;
         }
         self.post(Letter { tags, job, statements, ..Letter::default() }, &filing, None)?;
-        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))
+        self.record_filing(job, filing)
+    }
+
+    fn record_filing(&mut self, job: JobId, filing: Filing) -> Result {
+        self.record(Record::Mailbox(Note::Filed(job, Some(filing))))?;
+        self.mailbox.spread.note_made();
+        self.after_commit(Step::Deposited(job));
+        Ok(())
     }
 
     /// For the user's other workers, whose jobs may take files from this one.
@@ -466,6 +544,11 @@ impl<D: Disk> Worker<D> {
         let deposit = Deposit { reader, needs, letter: sealed, attached };
         self.leave_slip(Slip(letter.tags, Some(deposit)), NOTE_BYTES)
     }
+}
+
+/// Whether another of its user's machines may want the result, whoever has heard of it.
+fn is_prompt(job: &JobId, state: &State) -> bool {
+    state.jobs.get(job).is_some_and(|it| it.key_scope.is_some()) || state.blobs.contains_key(job)
 }
 
 /// Those of the outcome's deposit, of a large request's, and of the note for borrowers.

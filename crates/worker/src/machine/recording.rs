@@ -104,7 +104,8 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn release_committed(&mut self) {
         while let Some(mut batch) = self.commits.pop_committed(&self.journal, self.now) {
-            self.mailbox.note_committed(batch.seq, &batch.records, &self.state, self.now.tick);
+            let (now, patience) = (self.now.tick, self.deposit_patience());
+            self.mailbox.note_committed((batch.seq, &batch.records), &self.state, now, patience);
             self.scheduler.gate.committed.extend(batch.starts());
             mem::take(&mut batch.steps).into_iter().for_each(|step| self.take_step(step));
             for record in &batch.records {
@@ -137,11 +138,24 @@ impl<D: Disk> Worker<D> {
         }
     }
 
+    /// Whether the job's outcome may not be told yet, even if it is committed.
+    pub(super) fn is_withheld(&self, job: &JobId) -> bool {
+        self.awaits_its_key(job) || self.mailbox.untold.holds(job)
+    }
+
+    /// Call it when one reason to withhold the outcome has ended.
+    pub(super) fn publish_outcome(&mut self, job: JobId) {
+        if !self.is_open(job) && self.state.jobs.contains_key(&job) && !self.is_withheld(&job) {
+            self.sessions.publish_stored(job);
+        }
+    }
+
     pub(super) fn take_step(&mut self, step: Step) {
         match step {
             Step::Reply(session, message) => self.sessions.send(session, message),
             Step::Erase(job, result) => self.erase(job, result),
             Step::Deposit(job) => self.mailbox.note_owed(job),
+            Step::Deposited(job) => self.handle_deposited(job),
             Step::Unpin(job) => self.unpin(job, self.state.clock.time_ms()),
             Step::DropLeft(item) => self.journal.drop_left(item),
             Step::Claims(due) => self.handle_claims_committed(due),

@@ -40,7 +40,7 @@ impl<D: Disk> Worker<D> {
         let known = self.state.jobs[&job];
         let is_over = known.phase == Phase::Ended
             && self.state.user_of(&job).is_none()
-            && !self.is_withheld(&job);
+            && !self.awaits_its_key(&job);
         let is_refused = known.phase == Phase::Settled
             && matches!(
                 self.last_verdict(job, known)?.verdict,

@@ -326,10 +326,15 @@ impl Sessions {
         }
     }
 
-    /// Sends an outcome that was asked for while compaction was moving it.
+    /// Sends an outcome that was withheld, or was asked for while compaction was moving it.
     pub fn publish_stored(&mut self, job: JobId) {
+        let ahead = self.ahead.remove(&job);
         for session in self.watchers.remove(&job).unwrap_or_default() {
-            self.push(session, Item::Stored(job, Stored::LastStatement));
+            let item = match ahead.filter(|(to, _)| *to == session) {
+                Some((_, key)) => Item::Ready(WorkerMessage::Attached(job, key), Some(job)),
+                None => Item::Stored(job, Stored::LastStatement),
+            };
+            self.push(session, item);
         }
     }
 

@@ -27,6 +27,7 @@ impl<D: Disk> Worker<D> {
     pub fn handle_stop(&mut self) {
         self.mode = Mode::Stopping;
         self.refill = Some(Refill { upto: self.journal.last_seq(), copied: 0 });
+        self.journal.prepare_to_stop();
         self.scheduler.recall();
         self.announce_stop();
         self.note_progress();
@@ -51,7 +52,8 @@ impl<D: Disk> Worker<D> {
             None => self.serving && !self.is_storing() && !self.commits.has_outcome(),
         };
         !self.has_running_jobs()
-            && (self.stop_gives_up_at().is_none() || is_stored() && !self.owes_deposits())
+            && (self.stop_gives_up_at().is_none()
+                || is_stored() && !self.owes_deposits() && self.awaits_spread_until().is_none())
     }
 
     /// Whether the mirrors have shown, since the order to stop, that no result needs this disk.

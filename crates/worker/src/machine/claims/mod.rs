@@ -233,7 +233,8 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    pub(super) fn is_withheld(&self, job: &JobId) -> bool {
+    /// Its outcome sends a reagent elsewhere, and the key is not free yet.
+    pub(super) fn awaits_its_key(&self, job: &JobId) -> bool {
         self.claims.as_ref().is_some_and(|claims| claims.withheld_jobs.contains_key(job))
     }
 
@@ -448,13 +449,6 @@ impl<D: Disk> Worker<D> {
         }
         let scope = (self.claims().fleet, tasks);
         self.record(Record::Claims(claims::Record::Uploaded(Some(scope))))
-    }
-
-    fn publish_outcome(&mut self, job: JobId) {
-        let known = self.state.jobs.get(&job);
-        if known.is_some_and(|it| it.phase.is_final() && it.last_seq <= self.journal.committed()) {
-            self.sessions.publish_stored(job);
-        }
     }
 
     fn name_in_fleet(&self, worker: Address) -> String {

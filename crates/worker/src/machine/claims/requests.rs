@@ -118,7 +118,7 @@ impl<D: Disk> Worker<D> {
         Caller { session, user }: Caller,
         job: JobId,
     ) {
-        let is_withheld = self.is_withheld(&job) && self.state.may_read(user, &job);
+        let is_withheld = self.awaits_its_key(&job) && self.state.may_read(user, &job);
         if let Some(claims) = &self.claims
             && (is_withheld || claims.parked.user_of(job) == Some(user))
         {

@@ -146,7 +146,11 @@ impl Seeker {
                     self.found.push_back((*slot, statement, loan));
                 }
             }
-            Message::Search(_) | Message::Locate(..) | Message::AskKeys(_) | Message::Keys(_) => {}
+            Message::Search(_)
+            | Message::Locate(..)
+            | Message::AskKeys(_)
+            | Message::Keys(_)
+            | Message::HeldBack(..) => {}
         }
         Some(())
     }
