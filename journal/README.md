@@ -43,6 +43,8 @@ keeper is a shim.
 | [Mirrors act alone](mirrors-act-alone.md) | When mirrors hand a journal over by themselves, and how long that takes. |
 | [Zones and sizes](zones-and-sizes.md) | How copies are placed. |
 | [Outcomes after a gap](outcomes-after-a-gap.md) | What a recovered worker may sign. |
+| [Work with one node down](one-node-down.md) | Which waits for a missing node could end on a proof, and which must stay. |
+| [A node's mark](marks.md) | How a node that reboots in order shows that its store is current. |
 | [A stop needs fresh proof](a-stop-needs-fresh-proof.md) | When a worker's folder can be thrown away. |
 
 ## Messages and the relay

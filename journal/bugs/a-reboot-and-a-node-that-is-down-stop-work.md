@@ -19,7 +19,7 @@ A worker that was off during any reboot also needed all its mirrors at its next 
   not show that no copy of the worker has run.
 - A rebooted mirror could compare each worker's ballot and position with its peers', and drop the doubt where it is not
   behind.
-- A node that stops in order could leave its position in a peer's memory. That would spare fleets a planned reboot.
+- A node that stops in order could leave its position in a peer's memory. That [was built later](../marks.md).
 
 **Why they were left.** The fleet's case is the same to every party as a worker and a mirror that were restored to before a start which only the dead node
 has, so going on in one runs a key twice in the other. Comparing positions has a hole too: an entry that the mirror confirmed

@@ -27,9 +27,7 @@ node's list can miss a quorum of the new one. Leaving the node out of the count 
 The model also refuted the old rule. A node that has yet to be read can count a write by its stale list, on nodes that have been read already.
 So with over three nodes, a new disk that has read them all now does so again, which costs a round trip.
 
-**What is left.** The nodes remember a join only while they run, and those of ddc48bfc do not report it. The new node then waits for all, as
-before. So do two that are added at once. `testing/regressions/limits/a-new-node-gets-no-vote-after-a-survivors-restart.py` shows it.
-A node that was off during the join could judge by a saved list. But a list that is out of date, as after a restore, would pass a node's second
-disk for its first, and the model has no such case yet.
+**What is left.** Nodes of ddc48bfc do not report a join. The new node then waits for all, as before. So do two that are added at once.
+At first the nodes remembered a join only while they ran, and [they now save it](../one-node-down.md#a-new-node).
 
 **Test.** The script, that model, and the mirror's `one_new_node_votes_while_another_is_down_but_not_a_second_or_a_new_disk`.

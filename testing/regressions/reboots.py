@@ -10,6 +10,12 @@ class RebootRig(Rig):
         (ram := self.dir / "ram" / name).mkdir(parents=True, exist_ok=True)
         return super().spawn(name, *args, user=user, env={"SEALRUN_RUNTIME_DIR": str(ram), **(env or {})})
 
+    def cut_power(self, name, reboot=True):
+        """A node that stops like this leaves no mark."""
+        self.kill(name)
+        if reboot:
+            shutil.rmtree(self.dir / "ram" / name)
+
     def off(self, name, reboot=False):
         process = self.processes.pop(name)
         process.terminate(), process.wait()

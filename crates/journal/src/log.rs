@@ -355,6 +355,11 @@ impl<D: Disk> Log<D> {
         })
     }
 
+    /// Whether this is sure to be an entry of the log.
+    pub fn holds(&mut self, position: Position) -> bool {
+        position.seq >= self.first_seq() && self.includes(position).unwrap_or(false)
+    }
+
     pub fn read(&mut self, seq: u64) -> Result<Option<Vec<u8>>> {
         let mut found = None;
         self.read_payloads(seq, 0, &mut Default::default(), |_, payload| {

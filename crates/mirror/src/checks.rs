@@ -233,10 +233,14 @@ impl<R> Checks<R> {
         self.verdicts.pop_front()
     }
 
-    /// A read that silence holds up, and whose. Each is named once.
+    /// A read that a majority does not suffice for, and whose word it lacks. Each is named once.
     pub fn poll_stall(&mut self) -> Option<(&R, Vec<String>)> {
         let mut stalls = std::iter::from_fn(|| self.stalls.pop_front());
-        let check = stalls.find_map(|nonce| self.open.get(&nonce))?;
+        let has_majority = |it: &&Check<R>| {
+            it.member_words().count() >= quorum::size(it.policy.seats().count())
+                && it.is_undisputed()
+        };
+        let check = stalls.find_map(|nonce| self.open.get(&nonce).filter(has_majority))?;
         Some((&check.read, check.silent(&self.losses)))
     }
 

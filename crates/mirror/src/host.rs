@@ -12,6 +12,7 @@ use crate::{
     Error, Memos, Mirror, Occupancy, Settings, Standing, Stats,
     blobs::{BlobServer, BlobServerConfig, Gate},
     census,
+    machine::STOP_PATIENCE,
     origin::Origin,
 };
 use halt::halt_after_failed_sync;
@@ -285,6 +286,19 @@ impl Handle {
         true
     }
 
+    /// Ends the mirror's service in good order. See [`Mirror::begin_stop`].
+    pub async fn stop(&self) {
+        let stopping = async {
+            self.shared.command(|mirror, now| mirror.begin_stop(now)).await?;
+            while self.shared.command(|mirror, _| Ok(mirror.is_stopping())).await? {
+                tokio::time::sleep(RECOUNT_PAUSE).await;
+            }
+            io::Result::Ok(())
+        };
+        // Its thread may have ended, or hang on the disk.
+        let _ = tokio::time::timeout(2 * STOP_PATIENCE, stopping).await;
+    }
+
     /// See [`Mirror::set_standing`].
     pub fn set_standing(&self, standing: Standing) {
         self.shared.exchange().standing = standing;
@@ -452,6 +466,9 @@ fn drive(
         }
         mirror.flush(now)?;
         mirror.handle_timeout(now)?;
+        if let Some(doubt) = mirror.take_new_doubt() {
+            shared.exchange().doubt = Some(doubt);
+        }
         while let Some(verdict) = mirror.poll_download() {
             blobs.handle_verdict(verdict, now.tick);
             blobs.wake();

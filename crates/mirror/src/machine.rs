@@ -12,6 +12,7 @@ mod key_list;
 mod left;
 mod locate;
 mod maintenance;
+mod marks;
 mod probes;
 mod reclaim;
 mod tenure;
@@ -21,6 +22,7 @@ pub use reclaim::{Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER};
 pub use access::Download;
 pub(crate) use doubt::has_gone_back;
 pub use doubt::{Memos, Vouched};
+pub use marks::{Message as MarkMessage, STOP_PATIENCE};
 
 use crate::{
     Error, Settings, Stats,
@@ -83,6 +85,13 @@ pub struct Mirror<D> {
     blobs: Option<Blobs>,
     restore: Option<u64>,
     memos: Memos,
+    /// The machine's own, while they are blank and a mark may yet stand in for them.
+    blank_memos: Option<Memos>,
+    /// A doubt that the shell has yet to keep with the store.
+    new_doubt: Option<u64>,
+    marks: marks::Marks,
+    /// The marks have asked for the relay's list.
+    needs_list: bool,
     trust: Trust,
     absence: Absence,
     stats: Stats,
@@ -115,6 +124,10 @@ impl<D: Disk> Mirror<D> {
             pool: Pool::new(identity.address()),
             steward: Steward::new(rng.fork()),
             fills: Fills::new(identity.address(), rng.fork()),
+            marks: marks::open(&mut store.log.disk, rng.fork())?,
+            needs_list: false,
+            blank_memos: None,
+            new_doubt: None,
             identity,
             rng,
             cleaner: Cleaner::default(),
@@ -164,20 +177,29 @@ impl<D: Disk> Mirror<D> {
             }
             LinkEvent::Keys(keys) if keys == self.identity.public() => self.publishing = false,
             LinkEvent::Mirrors(list) => self.census.handle_mirrors(list),
+            LinkEvent::Delivery(it) if self.marks.is_mute() => self.handle_while_mute(it, now)?,
             LinkEvent::Delivery(delivery) => self.handle_delivery(delivery, now)?,
             _ => {}
         }
         self.note_pool(event, now);
+        if let LinkEvent::Mirrors(_) = event {
+            self.marks.handle_list(&self.pool);
+        }
         self.checks.handle_link(event);
         self.surveyor.handle_link(event, now.tick);
         self.audits.handle_link(event);
+        if self.marks.is_mute() {
+            return Ok(());
+        }
         self.audit(now)?;
         self.serve_checked(now)
     }
 
     /// Writes what the calls so far have changed, and starts one sync for all of them.
     pub fn flush(&mut self, now: Now) -> Result<(), Error> {
-        self.advance_registers(now)?;
+        if !self.marks.is_mute() {
+            self.advance_registers(now)?;
+        }
         self.store.write()?;
         if self.store.log.needs_sync() {
             self.store.log.start_sync();
@@ -205,6 +227,10 @@ impl<D: Disk> Mirror<D> {
 
     pub fn handle_timeout(&mut self, now: Now) -> Result<(), Error> {
         self.advance_uptime(now);
+        self.advance_marks(now)?;
+        if self.marks.is_mute() {
+            return Ok(());
+        }
         self.look_for_freeze(now);
         if self.follow_up_at.take_if(|at| *at <= now.tick).is_some() && !self.store.is_blocked() {
             self.store.log.start_sync();
@@ -228,11 +254,18 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub fn poll_command(&mut self) -> Option<LinkCommand> {
+        let command = self.poll_mark_command();
+        if command.is_some() || self.marks.is_mute() {
+            return command;
+        }
         self.commands.pop_front().inspect(|_| self.write_memo())
     }
 
     /// When to call [`Mirror::handle_timeout`], as a [`Now::tick`].
     pub fn poll_timeout(&self) -> Option<Duration> {
+        if self.marks.is_mute() {
+            return self.marks.poll_timeout();
+        }
         [Some(self.maintenance_at), self.clean_at, self.follow_up_at, self.checks.poll_timeout()]
             .into_iter()
             .chain([self.registers.poll_timeout(), self.census_timeout()])

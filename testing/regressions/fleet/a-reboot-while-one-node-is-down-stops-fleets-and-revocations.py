@@ -1,4 +1,4 @@
-"""One node is down. Another reboots, and is back at once. A revocation works, and a reagent waits for the host's word."""
+"""One node is down. Another loses power, and is back at once. A revocation works, and a reagent waits for the host's word."""
 
 from reboots import *
 
@@ -11,7 +11,7 @@ def case_a_fleet_works_on_two_of_three_nodes():
         rig.cli("run", "seq", "reagent", "tag=a", "--key", "a")
         rig.kill("relay2")
         rig.cli("run", "seq", "reagent", "tag=b", "--key", "b")
-        rig.off("relay0", reboot=TRIGGER), rig.start_relay(0)
+        rig.cut_power("relay0", reboot=TRIGGER), rig.start_relay(0)
         time.sleep(3)
         reagent = ("run", "seq", "reagent", "tag=c", "--key", "c", "--wait", "25s")
         job = rig.job(*reagent)

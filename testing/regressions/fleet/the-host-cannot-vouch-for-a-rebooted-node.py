@@ -1,4 +1,4 @@
-"""One node is broken. The host reboots the others in turn, and gives its word that neither was restored."""
+"""One node is broken. The others lose power in turn, and the host gives its word that neither was restored."""
 
 from chores import *
 
@@ -23,7 +23,7 @@ def case_a_fleet_works_after_each_reboot():
         run_everything(rig, "set-up", "120s")
         rig.kill("relay2"), time.sleep(3)
         for node, name in enumerate(["first-reboot", "second-reboot"]):
-            rig.off(f"relay{node}", reboot=not CONTROL), rig.start_relay(node)
+            rig.cut_power(f"relay{node}", reboot=not CONTROL), rig.start_relay(node)
             rig.cli("relay", "vouch", "--dir", rig.dir / f"relay{node}"), time.sleep(3)
             run_everything(rig, name, "15s")
 

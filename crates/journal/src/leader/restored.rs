@@ -128,7 +128,7 @@ impl Leader {
     pub(super) fn hear_late_witnesses<D: Disk>(&self, log: &mut Log<D>, mirrors: &Mirrors) {
         let Some(manifest) = log.manifest().cloned() else { return };
         let Some(owed) = &manifest.late else { return };
-        let open = still_owed(owed, &manifest, mirrors);
+        let open = still_owed(owed, &manifest, log, mirrors);
         if open.as_ref() != Some(owed) {
             let gap = manifest.gap.max(open.is_none().then_some(Gap::Foreign));
             let late = open.filter(|it| !it.is_empty());

@@ -14,7 +14,7 @@ mod steward;
 pub use choice::Case;
 pub use fill::{Fills, Goal, Progress, Shelves};
 pub use message::{Ask, Body, Extent, Load, Message, Preparation, Status, Tell, Terms, Topic};
-pub use pool::Pool;
+pub use pool::{Pool, Whereabouts};
 pub use steward::Steward;
 
 use std::time::Duration;

@@ -62,9 +62,14 @@ impl<D: Disk> Mirror<D> {
 
     pub(super) fn look_for_freeze(&mut self, now: Now) {
         if self.absence.has_thawed(self.maintenance_at, now.tick) {
-            self.note_return();
-            self.audits.hasten();
+            self.resume_audits();
         }
+    }
+
+    /// After a time in which the mirror took no part in anything.
+    pub(super) fn resume_audits(&mut self) {
+        self.note_return();
+        self.audits.hasten();
     }
 
     pub(super) fn was_away_from(&self, worker: Address) -> bool {

@@ -128,6 +128,7 @@ impl<D: Disk> Mirror<D> {
                 }
             }
             Some((from, Message::Handover(message))) => self.handle_handover(from, *message, now),
+            Some((from, Message::Mark(message))) => self.handle_mark(from, message, now),
             None => self.reject(),
         }
     }

@@ -12,6 +12,7 @@ use crate::{
 use bytes::Bytes;
 use sealrun_protocol::{
     Address, Envelope, Now, codec,
+    fleet::Exchange,
     mailbox::Message,
     mirror::{Answer, MirrorCall, MirrorReply, MirrorState, ToMirror},
     route::{Datagram, Delivery, LinkCommand},
@@ -64,6 +65,9 @@ impl<D: Disk> Mirror<D> {
                 return Ok(());
             }
             Ok(Envelope::Registers(message)) => {
+                if let Exchange::Poll { mirror, .. } = message {
+                    self.marks.note_active(mirror);
+                }
                 let has_room = self.space.room_for(&self.store, &self.identity.address()) > Some(0);
                 let (message, store) = ((message, &*delivery.data), &mut self.store);
                 let answer = self.registers.handle_exchange(message, store, has_room, now)?;
@@ -150,7 +154,8 @@ impl<D: Disk> Mirror<D> {
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let (left, held_bytes) = (self.left.mark(caller), self.held_bytes(caller));
-        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, ..state };
+        let rules_out = (state.last.seq == 0).then(|| self.ruled_out()).filter(|it| !it.is_empty());
+        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, rules_out, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;
         if self.store.count_spares(&caller) > spares {
@@ -165,6 +170,13 @@ impl<D: Disk> Mirror<D> {
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);
         self.reply(caller, Datagram { to: vec![(delivery.from, head)], data: Bytes::from(data) });
         self.store.spill()
+    }
+
+    /// See [`MirrorState::rules_out`].
+    fn ruled_out(&self) -> Vec<Address> {
+        let down = self.pool.nodes().iter().filter(|node| !node.up);
+        let down = down.filter_map(|node| Some(node.keys.as_ref()?.address()));
+        down.filter(|&mirror| self.registers.knows_to_share_all_journals(mirror)).collect()
     }
 
     pub fn register_keys(&self) -> impl Iterator<Item = Address> {

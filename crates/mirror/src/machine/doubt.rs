@@ -46,7 +46,36 @@ impl<D: Disk> Mirror<D> {
     /// Call it at every start, before any event. `saved` is what it last returned, which must be
     /// kept with the store. `is_copy` says that the store's files are not the ones that it wrote.
     pub fn judge_store(&mut self, memos: Memos, saved: Option<u64>, is_copy: bool) -> Option<u64> {
-        let (number, noted) = (saved.unwrap_or(0), memos.mirror.read());
+        let noted = memos.mirror.read();
+        if self.marks.is_redeeming() && noted.is_none() && !is_copy {
+            self.blank_memos = Some(memos);
+            self.set_restore(saved);
+            return saved;
+        }
+        self.judge((memos, noted), saved, is_copy)
+    }
+
+    /// A doubt that has arisen since [`Self::judge_store`]. It must be kept with the store.
+    pub fn take_new_doubt(&mut self) -> Option<u64> {
+        self.new_doubt.take()
+    }
+
+    /// `memo` is that of a [mark](super::marks) which counts.
+    pub(super) fn judge_by_mark(&mut self, memo: Option<[u64; 3]>) {
+        if let Some(memos) = self.blank_memos.take() {
+            let saved = self.restore;
+            self.new_doubt =
+                self.judge((memos, memo), saved, false).filter(|&it| Some(it) != saved);
+        }
+    }
+
+    fn judge(
+        &mut self,
+        (memos, noted): (Memos, Option<[u64; 3]>),
+        saved: Option<u64>,
+        is_copy: bool,
+    ) -> Option<u64> {
+        let number = saved.unwrap_or(0);
         let was_replaced = memos.node.read().is_some_and(|[name, ..]| name != self.name());
         let is_old = |[doubt, synced, _]: [u64; 3]| {
             synced > self.synced() || last_restore(Some(doubt)) != last_restore(saved)
@@ -72,6 +101,7 @@ impl<D: Disk> Mirror<D> {
 
     /// Takes the host's word that no reboot so far has hidden a restore.
     pub fn vouch(&mut self) -> Result<Vouched, Error> {
+        self.give_up_mark()?;
         let Some(doubt) = self.restore else { return Ok(Vouched::Wholly) };
         if self.store.is_blocked() {
             return Ok(Vouched::DiskIsFull);
@@ -106,7 +136,11 @@ impl<D: Disk> Mirror<D> {
     }
 
     pub(super) fn write_memo(&self) {
-        self.memos.mirror.write([self.restore.unwrap_or(0), self.synced(), 0]);
+        self.memos.mirror.write(self.memo());
+    }
+
+    pub(super) fn memo(&self) -> [u64; 3] {
+        [self.restore.unwrap_or(0), self.synced(), 0]
     }
 
     fn name(&self) -> u64 {

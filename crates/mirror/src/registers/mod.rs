@@ -7,6 +7,7 @@
 //!
 //! Workers' redirects are copied along with them, so that they too outlast every disk.
 
+mod neighbours;
 mod old_claims;
 mod peers;
 mod reach;
@@ -19,8 +20,10 @@ use crate::{
     Error,
     calls::is_new_redirect,
     machine::has_gone_back,
+    policy,
     store::{Change, Record, Store},
 };
+use neighbours::Neighbours;
 use old_claims::OldClaims;
 use peers::Peers;
 use sealrun_protocol::{
@@ -29,8 +32,10 @@ use sealrun_protocol::{
         Bulletin, Cursor, Exchange, MAX_BULLETIN_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,
         Value,
     },
+    left::is_tray,
     mirror::Redirect,
     old_claims::{Batch, check},
+    placement::REPLICATION_FACTOR,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
@@ -55,6 +60,8 @@ pub struct Keeper {
     saved: Option<Standing>,
     restore: Option<u64>,
     peers: Peers,
+    /// What the disk has of those.
+    neighbours: Neighbours,
     changes: Changes,
     claims: OldClaims,
     waiting: VecDeque<Waiting>,
@@ -96,12 +103,14 @@ impl Keeper {
         let standing = saved.clone().unwrap_or(Standing { has_merged, ..Standing::default() });
         let redirected = store.index.workers.iter().filter(|(_, log)| log.redirect.is_some());
         redirected.for_each(|(&worker, _)| changes.note(worker));
-        let peers = Peers::new(own, rng);
+        let neighbours = Neighbours::load(&mut store.log.disk)?;
+        let peers = Peers::new(own, neighbours.all.clone(), rng);
         Ok(Self {
             standing,
             saved,
             restore: None,
             peers,
+            neighbours,
             changes,
             claims,
             waiting: VecDeque::new(),
@@ -115,6 +124,15 @@ impl Keeper {
 
     pub fn set_restore(&mut self, restore: Option<u64>) {
         self.restore = restore;
+        if restore != self.neighbours.restore {
+            self.peers.forget_joins();
+        }
+    }
+
+    /// Whether that mirror has said that it is no journal's only member.
+    pub fn knows_to_share_all_journals(&self, mirror: Address) -> bool {
+        self.has_merged()
+            && self.peers.neighbours().any(|it| it.mirror == Some(mirror) && it.shares_all_journals)
     }
 
     /// Gives back the vote that reboots have taken. Returns `false` if a known restore has.
@@ -237,6 +255,7 @@ impl Keeper {
         store: &mut Store<D>,
         now: Now,
     ) -> Result<Vec<LinkCommand>, Error> {
+        self.save_neighbours(store)?;
         let newest = self.changes.newest.and_then(|slot| store.worker(&slot));
         let is_synced = newest.is_none_or(|log| log.changed_at < store.log.durable());
         let has_read_enough = match self.standing.has_merged {
@@ -311,6 +330,18 @@ impl Keeper {
         Ok(is_saved(&self.saved))
     }
 
+    fn save_neighbours<D: Disk>(&mut self, store: &mut Store<D>) -> Result<(), Error> {
+        if std::mem::take(&mut self.peers.has_news) {
+            let all = self.peers.neighbours().cloned().collect();
+            let neighbours = Neighbours { restore: self.restore, all };
+            if neighbours != self.neighbours {
+                neighbours.save(&mut store.log.disk)?;
+                self.neighbours = neighbours;
+            }
+        }
+        Ok(())
+    }
+
     fn write<D: Disk>(&mut self, writes: Writes, store: &mut Store<D>) -> Result<bool, Error> {
         if store.is_blocked() || !self.save(store)? {
             return Ok(false);
@@ -345,6 +376,8 @@ impl Keeper {
         if !self.peers.has(mirror) {
             return Ok(None);
         }
+        // The asker may get its vote by this page, so no restart may forget its disk.
+        self.save_neighbours(store)?;
         let run = self.changes.run;
         let mut cursor =
             if cursor.run == run { cursor } else { Cursor { run, ..Cursor::default() } };
@@ -364,7 +397,11 @@ impl Keeper {
         }
         let (is_last, has_vote) = (self.next_value(cursor).is_none(), self.has_vote());
         let saw_it_join = self.peers.saw_join(mirror).then_some(true);
-        let head = Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join };
+        // Among fewer nodes, a new worker could still choose this mirror alone.
+        let may_share = is_last && self.peers.neighbours().count() + 1 >= REPLICATION_FACTOR;
+        let shares_all_journals = (may_share && !has_a_journal_alone(store)?).then_some(true);
+        let head =
+            Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join, shares_all_journals };
         let head = Envelope::Registers(head).encode();
         let to = vec![(Route::control(mirror), head)];
         Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
@@ -395,6 +432,24 @@ impl Changes {
         }
         self.newest = Some(slot);
     }
+}
+
+fn has_a_journal_alone<D: Disk>(store: &mut Store<D>) -> Result<bool, Error> {
+    let mut without_chain = Vec::new();
+    for (worker, log) in &store.index.workers {
+        match &log.acceptor {
+            _ if log.bytes == 0 || is_tray(worker) || is_register(log) => {}
+            Some(acceptor) if acceptor.chain().newest().seats.len() < 2 => return Ok(true),
+            Some(_) => {}
+            None => without_chain.push(*worker),
+        }
+    }
+    for worker in without_chain {
+        if policy::members(store, worker)?.len() < 2 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Adds the bulletins to an answer.

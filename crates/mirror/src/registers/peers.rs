@@ -3,6 +3,7 @@
 //! Reads are numbered. A peer has been *read for* a number once all that it held has come, in answer
 //! to a poll that was first sent after that number was given out.
 
+use super::neighbours::Neighbour;
 use sealrun_protocol::{
     Address, Envelope, Rng, backoff,
     fleet::{Cursor, Exchange},
@@ -25,6 +26,10 @@ pub struct Peers {
     own: Address,
     /// `None` until the relay has listed the mirrors.
     peers: Option<Vec<Peer>>,
+    /// What an earlier run had seen, until then.
+    earlier: Vec<Neighbour>,
+    /// [`Self::neighbours`] may have changed.
+    pub has_news: bool,
     list_at: Option<Duration>,
     newest_read: u64,
     rng: Rng,
@@ -34,10 +39,8 @@ pub struct Peers {
 struct Peer {
     /// `None` for a node that has never been heard from. It may hold anything.
     mirror: Option<Address>,
-    node: String,
-    /// Its node was added to the list during this run, and has had no other mirror since.
-    is_added: bool,
-    /// It has said that of this mirror, with a vote, in its last page.
+    seen: Neighbour,
+    /// It has said that it saw this mirror's node join, with a vote, in its last page.
     admits: bool,
     /// The read that began once every peer had been read.
     second_read: Option<u64>,
@@ -58,8 +61,27 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn new(own: Address, rng: Rng) -> Self {
-        Self { own, peers: None, list_at: None, newest_read: FIRST_READ, rng }
+    pub fn new(own: Address, earlier: Vec<Neighbour>, rng: Rng) -> Self {
+        Self {
+            own,
+            peers: None,
+            earlier,
+            has_news: false,
+            list_at: None,
+            newest_read: FIRST_READ,
+            rng,
+        }
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {
+        self.iter().map(|peer| &peer.seen).chain(&self.earlier)
+    }
+
+    /// The disk may have gone back, and then passes a node's second disk for its first.
+    pub fn forget_joins(&mut self) {
+        self.earlier.clear();
+        self.peers.iter_mut().flatten().for_each(|peer| peer.seen.is_added = false);
+        self.has_news = true;
     }
 
     pub fn handle_up(&mut self, now: Duration) {
@@ -76,17 +98,25 @@ impl Peers {
         let peer = |info: &MirrorInfo| {
             let mirror = address(info);
             let known = self.iter().find(|peer| mirror.is_some() && peer.mirror == mirror).cloned();
-            let is_new_node = match self.iter().find(|peer| peer.node == info.node) {
-                Some(before) => before.is_added && before.mirror.is_none(),
-                None => self.iter().next().is_some(),
-            };
-            let new = Peer { mirror, is_added: is_new_node, ..Peer::default() };
-            Peer { node: info.node.clone(), ..known.unwrap_or(new) }
+            Peer { mirror, seen: self.recognise(&info.node, mirror), ..known.unwrap_or_default() }
         };
         self.peers = Some(others.map(peer).collect());
+        (self.earlier, self.has_news) = (Vec::new(), true);
         // The relay sends each change, but any message may be lost.
         let is_whole = self.iter().all(|peer| peer.mirror.is_some());
         self.list_at = is_listed.then_some(now + if is_whole { INTERVAL } else { LONGEST_RETRY });
+    }
+
+    fn recognise(&self, node: &str, mirror: Option<Address>) -> Neighbour {
+        let same = self.neighbours().find(|it| mirror.is_some() && it.mirror == mirror);
+        let is_added = match same.or_else(|| self.neighbours().find(|it| it.node == node)) {
+            Some(before) if same.is_some() || mirror.is_none() => {
+                return Neighbour { node: node.into(), ..before.clone() };
+            }
+            Some(before) => before.is_added && before.mirror.is_none(),
+            None => self.neighbours().next().is_some(),
+        };
+        Neighbour { node: node.into(), mirror, is_added, shares_all_journals: false }
     }
 
     /// Returns the number to pass to [`Self::is_majority_read`].
@@ -105,7 +135,9 @@ impl Peers {
 
     /// Call it once the page's values are stored.
     pub fn handle_page(&mut self, page: &Exchange, now: Duration) {
-        let &Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join } = page else {
+        let &Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join, shares_all_journals } =
+            page
+        else {
             return;
         };
         for peer in self.peers.iter_mut().flatten() {
@@ -116,6 +148,9 @@ impl Peers {
             }
             if is_last {
                 (peer.read_for, peer.admits) = (read, has_vote && saw_it_join == Some(true));
+                let shares = shares_all_journals == Some(true);
+                self.has_news |=
+                    std::mem::replace(&mut peer.seen.shares_all_journals, shares) != shares;
             }
             if !is_last || read < self.newest_read {
                 peer.due_at = now;
@@ -188,7 +223,7 @@ impl Peers {
     }
 
     pub fn saw_join(&self, mirror: Address) -> bool {
-        self.iter().any(|peer| peer.mirror == Some(mirror) && peer.is_added)
+        self.iter().any(|peer| peer.mirror == Some(mirror) && peer.seen.is_added)
     }
 
     /// This mirror counts as one.

@@ -101,6 +101,9 @@ pub struct Worker {
     /// The log has not changed since the last time, so no survey fetches them again.
     #[n(31)]
     pub is_reclaimed: Option<bool>,
+    /// See [`sealrun_protocol::mirror::MirrorState::replaced_through`].
+    #[n(32)]
+    pub replaced_through: Option<(u64, u64)>,
     /// The tick of the worker's last call, if there has been one since the mirror started.
     #[cbor(skip)]
     pub called_at: Option<Duration>,
@@ -154,12 +157,18 @@ impl Index {
                 return Ok(());
             }
             Record::Entry(_, placement, entry) | Record::Parcel(_, placement, entry, _) => {
+                let follows = entry.seq.checked_sub(1) == Some(worker.last.seq);
+                let conflict = worker.index_of(entry.seq);
+                // An earlier release kept no count.
+                if *placement == Placement::First || !follows || worker.replaced_through.is_none() {
+                    worker.note_replacement();
+                }
                 if entry.seq == 0 {
                     return Err(damage_at(at.place()));
                 } else if *placement == Placement::First {
                     worker.drop_entries(.., live);
-                } else if entry.seq.checked_sub(1) != Some(worker.last.seq) {
-                    let conflict = index_of(entry.seq)?;
+                } else if !follows {
+                    let conflict = conflict.ok_or_else(|| damage_at(at.place()))?;
                     worker.drop_entries(conflict.., live);
                 }
                 worker.push(at, entry.position());
@@ -187,6 +196,7 @@ impl Index {
                 worker.drop_entries(..first, live);
             }
             Record::Change(_, Change::Retire(successors, seq)) => {
+                worker.note_replacement();
                 worker.dropped = worker.dropped.max(Some((worker.last.term, worker.last.seq)));
                 (worker.retired_in, worker.retired_at) = (Some(worker.ballot.term), *seq);
                 worker.drop_entries(.., live);
@@ -326,6 +336,10 @@ impl Worker {
                 }
             }
         }
+    }
+
+    fn note_replacement(&mut self) {
+        self.replaced_through = self.replaced_through.max(Some((self.last.term, self.last.seq)));
     }
 
     fn index_of(&self, seq: u64) -> Option<usize> {

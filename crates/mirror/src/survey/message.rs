@@ -21,6 +21,8 @@ pub enum Message {
     Tell(#[n(0)] Address, #[n(1)] u64, #[n(2)] Answer),
     #[n(2)]
     Handover(#[n(0)] Box<crate::handover::Message>),
+    #[n(3)]
+    Mark(#[n(0)] crate::machine::MarkMessage),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

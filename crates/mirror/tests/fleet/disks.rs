@@ -91,6 +91,24 @@ fn one_new_node_votes_while_another_is_down_but_not_a_second_or_a_new_disk() {
 }
 
 #[test]
+fn restarts_hide_neither_that_a_node_is_new_nor_that_it_has_had_a_disk() {
+    let (mut net, [ada, ..]) = lab(1);
+    net.up = [false, true, false];
+    net.add_node();
+    assert_eq!(net.try_ask(3, &ada, None), None);
+    net.up[2] = true;
+    (1..3).for_each(|mirror| net.restart(mirror));
+    net.connect();
+    assert_eq!(net.try_ask(3, &ada, None), Some(net.ask(1, &ada, None)));
+
+    // The first has never seen that node, so only the second can tell.
+    net.up = [true, true, false];
+    (0..2).for_each(|mirror| net.restart(mirror));
+    net.replace_disk(3);
+    assert_eq!(net.try_ask(3, &ada, None), None);
+}
+
+#[test]
 fn a_new_disk_keeps_a_confirmed_bulletin_beside_one_that_was_given_up() {
     for seed in 0..6 {
         let (mut net, [mut ada, mut worker, _]) = lab(seed);

@@ -88,6 +88,10 @@ impl Net {
         self.connect();
     }
 
+    pub fn restart(&mut self, mirror: usize) {
+        self.mirrors[mirror] = open(self.mirrors[mirror].0.clone(), &mut self.rng);
+    }
+
     pub fn replace_disk(&mut self, mirror: usize) {
         self.mirrors[mirror] = open(FakeDisk::new(), &mut self.rng);
         self.connect();
@@ -135,6 +139,7 @@ impl Net {
             is_last: true,
             has_vote: true,
             saw_it_join: None,
+            shares_all_journals: None,
         };
         let (head, none) = (Envelope::Registers(page).encode(), Vec::<u64>::new());
         let data = codec::encode(&(values, none)).into();

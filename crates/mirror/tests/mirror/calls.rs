@@ -95,6 +95,7 @@ fn a_retired_mirror_does_not_know_until_a_newer_append_starts_a_log() {
         successors: Some(successors),
         retired_in: Some(1),
         retired_at: Some(9),
+        replaced_through: Some((1, 4)),
         ..Default::default()
     };
     assert_eq!(rig.state(0), retired);

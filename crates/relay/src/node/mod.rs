@@ -183,6 +183,10 @@ impl Node {
             }
         })
         .await;
+        let mirror = lock(&self.shared.mirror).clone();
+        if let Some(mirror) = mirror {
+            mirror.stop().await;
+        }
         self.tasks.shutdown().await;
         self.maintenance.finish().await;
     }

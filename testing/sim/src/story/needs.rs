@@ -13,6 +13,7 @@ pub const MACHINES: [&str; 3] = [
 pub const SIZED: &str = r#"
 tasks.small = { command = ["/small", "{n}"], params.n.type = "int", needs.cpus = 2 }
 tasks.large = { command = ["/large", "{n}"], params.n.type = "int", needs.cpus = 8 }
+tasks.plain = { command = ["/plain", "{n}"], params.n.type = "int" }
 tasks.fold = { command = ["/fold", "{n}"], params.n.type = "int", needs.gpus = 1 }
 tasks.huge = { command = ["/huge", "{n}"], params.n.type = "int", needs.gpus = 3 }
 "#;

@@ -3,10 +3,12 @@
 mod client_clocks;
 mod crashes;
 mod erasures;
+mod first_starts;
 mod forgotten;
 mod gaps;
 mod holders;
 mod homes;
+mod marks;
 mod moves;
 mod other_workers;
 mod outputs;

@@ -253,6 +253,12 @@ impl World {
         self.nodes[node].is_copy = true;
     }
 
+    /// What SIGTERM does to its mirror. The node's process is left to the caller.
+    #[cfg(test)]
+    pub fn begin_to_stop_node(&mut self, node: usize) {
+        self.step_mirror(node, |mirror, now| mirror.begin_stop(now));
+    }
+
     /// Gives the node another disk: an old copy of its own, or an empty one.
     pub fn swap_mirror_disk(&mut self, node: usize, disk: &FakeDisk) {
         self.stop(Who::Node(node), Stop::PowerLoss);
@@ -400,11 +406,13 @@ impl World {
         act: impl FnOnce(&mut Mirror<FakeDisk>, Now) -> Result<(), Error>,
     ) {
         let (who, now) = (Who::Node(node), self.clock(Who::Node(node)));
-        let Some(Process { mirror, blobs, .. }) = &mut self.nodes[node].process else { return };
+        let Node { process, doubt, .. } = &mut self.nodes[node];
+        let Some(Process { mirror, blobs, .. }) = process else { return };
         let acted = act(mirror, now).and_then(|()| blobs.ask(mirror, now));
         if let Err(error) = acted.and_then(|()| mirror.flush(now)) {
             return self.fail_node(node, error);
         }
+        *doubt = mirror.take_new_doubt().or(*doubt);
         while let Some(verdict) = mirror.poll_download() {
             blobs.handle_verdict(verdict, now);
         }

@@ -7,18 +7,63 @@ use crate::{
     world::{CLIENTS, Site, Stop, Who},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::message::ClientMessage;
+use sealrun_protocol::{JobId, mailbox::Name, message::ClientMessage};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::Command;
 use std::time::Duration;
 
 const SERVED: &str = "heard: an outcome from a mirror";
 
+#[derive(Clone, Copy, PartialEq)]
+enum Third {
+    Holds,
+    /// It gets the deposits only once the worker is off, so no note says that it has them.
+    Unheard,
+}
+
+#[test]
+fn two_nodes_that_return_from_an_outage_serve_what_all_three_held() -> Result<(), Violation> {
+    for (third, stays_down) in [(Third::Holds, 0), (Third::Holds, 2), (Third::Unheard, 2)] {
+        let (mut story, jobs) = Story::with_deposits(third)?;
+        story.end_an_outage_without(stays_down);
+        assert_eq!(story.are_outcomes_served(&jobs)?, third == Third::Holds);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_stops_leaves_its_last_result_ready_for_an_outage() -> Result<(), Violation> {
+    let mut story = Story::settled(0)?;
+    let jobs = story.leave_one_result()?;
+    story.world.stop_gently(0);
+    story
+        .step_until(|it| it.world.copies[0].as_ref().is_some_and(|it| it.stop_verdict.is_some()))?;
+    story.world.switch_off(WORKER);
+    story.end_an_outage_without(2);
+    assert!(story.are_outcomes_served(&jobs)?);
+    Ok(())
+}
+
+#[test]
+fn a_keyed_result_is_on_the_mirrors_when_its_user_hears_of_it() -> Result<(), Violation> {
+    for seed in 0..8 {
+        let mut story = Story::settled(seed)?;
+        let jobs = story.leave_one_result()?;
+        // Whatever is still on its way to them is lost.
+        story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::MAX);
+        story.world.switch_off(WORKER);
+        story.world.run_for(SECOND)?;
+        story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::ZERO);
+        assert!(story.are_outcomes_served(&jobs)?);
+    }
+    Ok(())
+}
+
 /// The worker went on in a new epoch, and may have signed other outcomes than they hold.
 #[test]
 fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
     for hear_of_it in [false, true] {
-        let mut story = Story::with_deposits()?;
+        let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
         let world = &mut story.world;
         world.epoch_may_change = true;
         for gone in [0, 1] {
@@ -35,7 +80,7 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
         [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
         world.run_for(5 * SECOND * u32::from(hear_of_it))?;
         world.switch_off(Who::Node(2));
-        assert!(!story.are_outcomes_served()?);
+        assert!(!story.are_outcomes_served(&jobs)?);
     }
     Ok(())
 }
@@ -73,7 +118,7 @@ fn a_recovered_worker_signs_no_second_outcome() -> Result<(), Violation> {
 
 #[test]
 fn forgotten_nodes_that_thaw_serve_no_outcome() -> Result<(), Violation> {
-    let mut story = Story::with_deposits()?;
+    let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
     let world = &mut story.world;
     world.epoch_may_change = true;
     // Otherwise the news would be waiting for them on their links.
@@ -85,14 +130,14 @@ fn forgotten_nodes_that_thaw_serve_no_outcome() -> Result<(), Violation> {
     [0, 1].into_iter().for_each(|gone| world.forget(2, gone));
     world.install(0, Site::empty());
     world.switch_on(WORKER);
-    assert!(!story.are_replaced_outcomes_served()?);
+    assert!(!story.are_replaced_outcomes_served(&jobs)?);
     Ok(())
 }
 
 /// Their nodes are in good standing, since they hear from the third.
 #[test]
 fn mirrors_that_were_declared_dead_serve_no_outcome() -> Result<(), Violation> {
-    let mut story = Story::with_deposits()?;
+    let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
     let world = &mut story.world;
     world.epoch_may_change = true;
     for gone in [0, 1] {
@@ -109,65 +154,85 @@ fn mirrors_that_were_declared_dead_serve_no_outcome() -> Result<(), Violation> {
     // A handover would give them the new history, which they may serve.
     world.mail.hold(|_| true);
     [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
-    assert!(!story.are_replaced_outcomes_served()?);
+    assert!(!story.are_replaced_outcomes_served(&jobs)?);
     Ok(())
 }
 
 /// Nobody reads while the third is still there.
 #[test]
 fn nodes_that_were_once_frozen_serve_outcomes_without_the_third() -> Result<(), Violation> {
-    let mut story = Story::with_deposits()?;
+    let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
     let world = &mut story.world;
     for node in [0, 1] {
         world[Who::Node(node)].paused_until = world.now + 30 * SECOND;
     }
     world.run_for(60 * SECOND)?;
     world.switch_off(Who::Node(2));
-    assert!(story.are_outcomes_served()?);
+    assert!(story.are_outcomes_served(&jobs)?);
     Ok(())
 }
 
 #[test]
 fn nodes_that_restart_in_turn_serve_outcomes_while_a_third_is_down() -> Result<(), Violation> {
-    let mut story = Story::with_deposits()?;
+    let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
     story.world.switch_off(Who::Node(2));
     for node in [0, 1] {
         story.world.stop(Who::Node(node), Stop::Kill);
-        assert!(story.are_outcomes_served()?);
+        assert!(story.are_outcomes_served(&jobs)?);
     }
     [0, 1].into_iter().for_each(|node| story.world.stop(Who::Node(node), Stop::Kill));
-    assert!(!story.are_outcomes_served()?);
+    assert!(!story.are_outcomes_served(&jobs)?);
     story.world.forget(0, 2);
-    assert!(story.are_outcomes_served()?);
+    assert!(story.are_outcomes_served(&jobs)?);
     Ok(())
 }
 
 impl Story {
     /// The worker and the clients are off.
-    fn with_deposits() -> Result<Self, Violation> {
+    fn with_deposits(third: Third) -> Result<(Self, Vec<JobId>), Violation> {
         let mut story = Self::settled(0)?;
-        story.leave_small_results(3)?;
+        if third == Third::Unheard {
+            story.world.nodes[2].mute_until = Duration::MAX;
+        }
+        let jobs = story.leave_small_results(3)?;
         story.world.run_for(20 * SECOND)?;
         story.world.switch_off(WORKER);
+        // After a reboot the other mirrors bring it level.
+        story.world.nodes[2].mute_until = Duration::ZERO;
+        story.world.stop(Who::Node(2), Stop::PowerLoss);
+        story.world.run_for(60 * SECOND)?;
         (0..CLIENTS).for_each(|client| story.world.switch_off(Who::Client(client)));
-        assert!(story.are_outcomes_served()?);
-        Ok(story)
+        assert!(story.are_outcomes_served(&jobs)?);
+        Ok((story, jobs))
+    }
+
+    /// Returns as soon as its user has the outcome.
+    fn leave_one_result(&mut self) -> Result<Vec<JobId>, Violation> {
+        let draft = Draft { key: Some("FC1".into()), ..self.draft("quick") };
+        let jobs = self.world.submit(0, vec![draft]);
+        self.step_until(|story| story.state(jobs[0]).is_some()).map(|()| jobs)
+    }
+
+    fn end_an_outage_without(&mut self, stays_down: usize) {
+        (0..3).for_each(|node| self.world.stop(Who::Node(node), Stop::Kill));
+        self.world.switch_off(Who::Node(stays_down));
     }
 
     /// The first two nodes are back once the worker has begun an epoch, and it and the third are off.
-    fn are_replaced_outcomes_served(&mut self) -> Result<bool, Violation> {
+    fn are_replaced_outcomes_served(&mut self, jobs: &[JobId]) -> Result<bool, Violation> {
         let world = &mut self.world;
         world.run_for(30 * SECOND)?;
         assert!(world.report.counts.contains_key("state: a new epoch"));
         [WORKER, Who::Node(2)].into_iter().for_each(|who| world.switch_off(who));
         [0, 1].into_iter().for_each(|gone| world.resume(Who::Node(gone)));
-        self.are_outcomes_served()
+        self.are_outcomes_served(jobs)
     }
 
-    fn are_outcomes_served(&mut self) -> Result<bool, Violation> {
+    fn are_outcomes_served(&mut self, jobs: &[JobId]) -> Result<bool, Violation> {
         self.world.run_for(15 * SECOND)?;
         self.world.report.counts.remove(SERVED);
-        self.world.search_mirrors();
+        let user = self.world.clients[0].user.clone();
+        self.world.search_for(&user, jobs.iter().map(|&job| (Name::Outcome(job), job)).collect());
         self.world.run_for(6 * SECOND)?;
         Ok(self.world.report.counts.contains_key(SERVED))
     }

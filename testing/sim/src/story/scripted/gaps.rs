@@ -115,8 +115,12 @@ fn keyless_work_goes_on_after_reboots_while_a_node_is_down() -> Result<(), Viola
     story.world.command(0, RESUME);
     story.run_new_work()?;
     assert!(story.world.checker.has_run(queued));
-    assert!(story.world.status(0).expect("it runs").pauses[0].waiting_for.is_some());
-    Ok(())
+    let draft = Draft { key: Some("FC1".into()), ..story.draft("reagent") };
+    let reagent = story.world.submit(0, vec![draft])[0];
+    story.world.run_for(60 * SECOND)?;
+    assert!(!story.world.checker.has_run(reagent));
+    story.world.nodes[1].deaf_until = Duration::ZERO;
+    story.step_until(|it| it.world.checker.has_run(reagent))
 }
 
 #[test]

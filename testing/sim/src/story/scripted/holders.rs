@@ -21,7 +21,8 @@ const FIRST_WINDOWS: u64 = 32;
 /// Once, pieces whose room had been promised took the last byte, and no deletion could commit.
 #[test]
 fn a_delete_succeeds_on_mirrors_that_filled_under_a_promised_result() -> Result<(), Violation> {
-    for seed in 0..5 {
+    let mut cases = 0;
+    for seed in 0..8 {
         let (mut story, owed) = Story::with_a_large_result(seed)?;
         let used = |story: &Story| {
             Vec::from_iter(story.world.nodes.iter().map(|node| node.disk.used_bytes()))
@@ -36,10 +37,12 @@ fn a_delete_succeeds_on_mirrors_that_filled_under_a_promised_result() -> Result<
         }
         story.fill_mirrors();
         story.world.run_for(Duration::from_secs(3))?;
-        assert!(story.open_work().is_some(), "the second result was stored in time");
+        // Now and then both holders get all the pieces in one moment.
+        cases += usize::from(story.open_work().is_some());
         story.delete_from_mirrors(&owed)?;
         story.calm()?;
     }
+    assert!(cases >= 5, "the second result was stored in time");
     Ok(())
 }
 

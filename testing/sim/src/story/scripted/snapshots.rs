@@ -203,7 +203,7 @@ fn a_cancel_promises_nothing_of_a_key_that_may_have_been_forgotten() -> Result<(
 
 #[test]
 fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result<(), Violation> {
-    for restarts in [false, true] {
+    for restart in [None, Some(Stop::Kill), Some(Stop::PowerLoss)] {
         let mut story = Story::untampered()?;
         story.world.nodes[1].deaf_until = Duration::MAX;
         story.world.stop(Who::Node(0), Stop::PowerLoss);
@@ -212,8 +212,8 @@ fn a_reagent_waits_for_the_node_that_was_down_while_another_rebooted() -> Result
             [("reagent", "FC2"), ("slow", "Q")].map(|it| story.submit(it.0, it.1));
         let other = story.submit_keyless();
         story.world.run_for(60 * SECOND)?;
-        if restarts {
-            story.world.stop(WORKER, Stop::Kill);
+        if let Some(how) = restart {
+            story.world.stop(WORKER, how);
             story.world.run_for(60 * SECOND)?;
         }
         assert!(story.state(other).is_some());
@@ -262,33 +262,36 @@ fn a_key_that_a_clone_ran_waits_behind_a_restore_with_a_reboot() -> Result<(), V
 
 #[test]
 fn a_node_that_returns_after_two_starts_still_tells_of_a_clone() -> Result<(), Violation> {
-    hear_a_late_witness(|_| ())
+    [Stop::Kill, Stop::PowerLoss].into_iter().try_for_each(|how| hear_a_late_witness(how, |_| ()))
+}
+
+#[test]
+fn a_node_that_mirrors_have_levelled_still_tells_of_a_clone() -> Result<(), Violation> {
+    let mut story = Story::with_a_late_witness(Stop::Kill)?;
+    assert_eq!(story.pauses_after_mirrors_have_levelled_it()?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_mirrors_have_levelled_can_still_rule_out_a_clone() -> Result<(), Violation> {
+    let mut story = Story::untampered()?;
+    story.world.nodes[1].deaf_until = Duration::MAX;
+    story.world.stop(Who::Node(0), Stop::PowerLoss);
+    story.world.run_for(60 * SECOND)?;
+    story.world.stop(WORKER, Stop::Kill);
+    story.world.run_for(60 * SECOND)?;
+    assert_eq!(story.pauses_after_mirrors_have_levelled_it()?, 0);
+    story.run_reagent("FC1")
 }
 
 #[test]
 fn a_node_that_returns_without_the_log_rules_out_no_clone() -> Result<(), Violation> {
-    hear_a_late_witness(|story| story.world.reclaim_after(1, Duration::ZERO))
+    hear_a_late_witness(Stop::Kill, |story| story.world.reclaim_after(1, Duration::ZERO))
 }
 
 /// Only node 1 knows of a clone's run, and it is silent while this happens to it.
-fn hear_a_late_witness(meanwhile: fn(&mut Story)) -> Result<(), Violation> {
-    let mut story = Story::untampered()?;
-    let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
-    story.world.nodes[2].deaf_until = Duration::MAX;
-    story.world[WORKER].paused_until = Duration::MAX;
-    story.world.hang_up(WORKER);
-    story.world.install(1, site);
-    story.world.run_for(10 * SECOND)?;
-    story.run_reagent("FC1")?;
-    story.world.remove_copy(1);
-    story.world.nodes[1].deaf_until = Duration::MAX;
-    story.roll_back(0, &disk, Stop::PowerLoss);
-    story.world.nodes[2].deaf_until = Duration::ZERO;
-    story.world.resume(WORKER);
-    for _ in 0..2 {
-        story.world.run_for(60 * SECOND)?;
-        story.world.stop(WORKER, Stop::Kill);
-    }
+fn hear_a_late_witness(how: Stop, meanwhile: fn(&mut Story)) -> Result<(), Violation> {
+    let mut story = Story::with_a_late_witness(how)?;
     meanwhile(&mut story);
     let job = story.submit("reagent", "FC2");
     for pauses in [0, 1] {
@@ -331,18 +334,53 @@ fn a_worker_sees_that_rebooted_mirrors_lack_what_they_confirmed() -> Result<(), 
 }
 
 impl Story {
-    fn submit_keyless(&mut self) -> JobId {
+    /// Only node 1 knows of a clone's run, and the original has been stopped twice since that fell silent.
+    fn with_a_late_witness(how: Stop) -> Result<Self, Violation> {
+        let mut story = Story::untampered()?;
+        let (site, disk) = (story.site(), story.world.nodes[0].disk.copy());
+        story.world.nodes[2].deaf_until = Duration::MAX;
+        story.world[WORKER].paused_until = Duration::MAX;
+        story.world.hang_up(WORKER);
+        story.world.install(1, site);
+        story.world.run_for(10 * SECOND)?;
+        story.run_reagent("FC1")?;
+        story.world.remove_copy(1);
+        story.world.nodes[1].deaf_until = Duration::MAX;
+        story.roll_back(0, &disk, Stop::PowerLoss);
+        story.world.nodes[2].deaf_until = Duration::ZERO;
+        story.world.resume(WORKER);
+        for _ in 0..2 {
+            story.world.run_for(60 * SECOND)?;
+            story.world.stop(WORKER, how);
+        }
+        Ok(story)
+    }
+
+    /// Node 1 returns from a reboot while the worker is off.
+    fn pauses_after_mirrors_have_levelled_it(&mut self) -> Result<usize, Violation> {
+        self.world.run_for(60 * SECOND)?;
+        self.world.switch_off(WORKER);
+        self.world.nodes[1].deaf_until = Duration::ZERO;
+        self.world.stop(Who::Node(1), Stop::PowerLoss);
+        self.world.run_for(120 * SECOND)?;
+        assert_eq!(self.world.nodes[1].mirror().map(|it| it.stats().doubted_workers), Some(0));
+        self.world.switch_on(WORKER);
+        self.world.run_for(60 * SECOND)?;
+        Ok(self.world.status(0).expect("it runs").pauses.len())
+    }
+
+    pub(super) fn submit_keyless(&mut self) -> JobId {
         let draft = Draft { key: None, ..self.draft("quick") };
         self.world.submit(0, vec![draft])[0]
     }
 
-    fn untampered() -> Result<Self, Violation> {
+    pub(super) fn untampered() -> Result<Self, Violation> {
         let mut story = Self::settled(0)?;
         story.world.tampering_percent = 0;
         Ok(story)
     }
 
-    fn site(&self) -> Site {
+    pub(super) fn site(&self) -> Site {
         self.world.copies[0].as_ref().expect("the original").site.copy()
     }
 
@@ -358,7 +396,7 @@ impl Story {
         self.world.submit(0, vec![draft])[0]
     }
 
-    fn run_reagent(&mut self, key: &str) -> Result<(), Violation> {
+    pub(super) fn run_reagent(&mut self, key: &str) -> Result<(), Violation> {
         let job = self.submit("reagent", key);
         self.step_until(|story| story.state(job).is_some())
     }
@@ -374,7 +412,7 @@ impl Story {
         Ok(())
     }
 
-    fn assert_awaits(&self, node: usize) {
+    pub(super) fn assert_awaits(&self, node: usize) {
         let why = self.world.status(0).and_then(|it| it.journal.waiting_for).expect("it waits");
         let address = self.world.nodes[node].address.to_string();
         assert!(why.contains(&address) && why.contains("relay forget"), "{why}");

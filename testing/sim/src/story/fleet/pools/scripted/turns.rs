@@ -28,7 +28,9 @@ fn a_sweep_that_members_hold_ahead_shuts_out_no_longer_job() -> Told {
 
 #[test]
 fn urgent_jobs_pass_other_peoples_only_with_the_right() -> Told {
-    for (task, has_right) in ["slow", "fold"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    // Not `slow`, whose spawn can take a second, in which other slots rightly go on.
+    for (task, has_right) in ["plain", "fold"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut pool = PoolStory::begin_with(Dice::new(0), &[2], |world| world.has_needs = true)?;
         pool.admit_the_guest()?;
         pool.allow_urgent(if has_right { "guest" } else { "ada" })?;
