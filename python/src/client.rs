@@ -201,7 +201,8 @@ impl Client {
     /// Gives null if time runs out before the job is found.
     fn wait(&self, job: String, out: Option<PathBuf>, limit: Option<Duration>) -> PyResult<Call> {
         self.call_for(limit, |client| async move {
-            let Some(id) = find(&client, &job).await? else { return Ok(None) };
+            let found = client.resolve_through_outage(&job).await;
+            let Some(id) = in_time(&client, found)? else { return Ok(None) };
             reach_and_save(&client, id, end(&client, id, &out), &out).await.map(Some)
         })
     }
@@ -319,15 +320,12 @@ impl Client {
     fn endings(&self, jobs: Vec<String>, limit: Option<Duration>) -> PyResult<Feed> {
         let (client, runtime) = self.parts()?;
         Ok(Feed::start(&runtime, |items| async move {
-            let (client, mut ids) = (client.within(limit), Vec::new());
+            let client = client.within(limit);
             read_home(&client).await?;
-            for job in &jobs {
-                let Some(id) = find(&client, job).await? else {
-                    let _ = items.send(Item::json(&json!({ "remaining": jobs }))).await;
-                    return Ok(());
-                };
-                ids.push(id);
-            }
+            let Some(ids) = in_time(&client, client.resolve_all(jobs.clone()).await)? else {
+                let _ = items.send(Item::json(&json!({ "remaining": jobs }))).await;
+                return Ok(());
+            };
             let mut endings = client.endings(&ids).await?;
             // Several requests may lead to one job.
             let mut given = std::collections::HashSet::new();
@@ -384,7 +382,8 @@ impl Client {
     {
         let (client, runtime) = self.parts()?;
         let client = client.within(limit);
-        let work = work(client.clone());
+        // A script may have thousands of calls under way, and each async block would double their size.
+        let work = Box::pin(work(client.clone()));
         Ok(Call::start(&runtime, async move {
             read_home(&client).await?;
             Ok(vec![Item::json(&work.await?)])
@@ -491,11 +490,11 @@ async fn read_home(client: &rust::Client) -> Result<()> {
     within(None, client.read_home()).await.map(drop)
 }
 
-/// `None` if time runs out before a worker has answered.
-async fn find(client: &rust::Client, job: &str) -> Result<Option<JobId>> {
-    match client.resolve_through_outage(job).await {
+/// `None` if time ran out before a worker had answered.
+fn in_time<T>(client: &rust::Client, found: Result<T>) -> Result<Option<T>> {
+    match found {
         Err(Error::Unreachable { .. }) if client.time_left().is_some() => Ok(None),
-        id => id.map(Some),
+        found => found.map(Some),
     }
 }
 

@@ -1,11 +1,14 @@
 //! Finding jobs, and asking how they are.
 
-use super::{Client, updates::Goal};
+use super::{Client, cancels::LOOKUPS_AT_ONCE, updates::Goal};
 use crate::{
     Error, Job, JobState, Proof, Result,
     core::{Core, Entry, Fact, Given, Hint, Record},
 };
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use sealrun_protocol::{
     Address, JobId, codec,
     job::{Request, Statement},
@@ -76,6 +79,12 @@ impl Client {
                 answer => return answer,
             }
         }
+    }
+
+    /// Like [`Client::resolve_through_outage`] for each, side by side.
+    pub async fn resolve_all(&self, references: Vec<String>) -> Result<Vec<JobId>> {
+        let resolve = |it: String| async move { self.resolve_through_outage(&it).await };
+        stream::iter(references).map(resolve).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
     fn named_workers(&self) -> BTreeSet<Address> {
@@ -173,7 +182,7 @@ impl Client {
             job = self.briefly(worker, self.ask_if_kept(&job)).await.transpose()?.unwrap_or(job);
         }
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
-        self.briefly_unless(self.describe_result(&mut job), |_| false).await;
+        self.briefly_unless(Box::pin(self.describe_result(&mut job)), |_| false).await;
         self.note_returned(&job, Given::End);
         self.look_for_heir(job).await
     }

@@ -29,7 +29,7 @@ impl Client {
         mut progress: impl FnMut(Progress) + Send,
     ) -> Result<Saved> {
         let job = self.over(id).await?;
-        let saved = match self.save_result(&job, dir, &mut progress).await {
+        let saved = match Box::pin(self.save_result(&job, dir, &mut progress)).await {
             Err(
                 gone @ (Error::NotKept
                 | Error::Expired(_)
@@ -93,7 +93,7 @@ impl Client {
                 let dir = dir.to_owned();
                 Ok(on_thread(move || Inline::read(&bytes)?.unpack(&dir)).await?)
             }
-            Some(large) => self.download(job, large, dir, progress).await,
+            Some(large) => Box::pin(self.download(job, large, dir, progress)).await,
             None if job.outcome_digest.is_some() => Ok(Saved::default()),
             None => Err(Error::NoResult(job.job)),
         }
@@ -110,7 +110,7 @@ impl Client {
             return Ok(());
         }
         let result = self.package(job.job, result.clone())?;
-        match self.0.transfers.names((&result, filter), &self.sources(job)).await {
+        match Box::pin(self.0.transfers.names((&result, filter), &self.sources(job))).await {
             Ok(names) => self.0.input_folders.check(dir, &names),
             Err(error) => Err(self.why_unreadable(job, error).await),
         }
@@ -173,7 +173,7 @@ impl Client {
         let (sources, streams) =
             (self.sources(job), self.excerpt(id).map(|it| it.streams).unwrap_or_default());
         let summary = self.0.transfers.summary(&result, &streams, &sources, MAX_TEXT_BYTES as u64);
-        match self.in_line(summary).await {
+        match self.in_line(Box::pin(summary)).await {
             Some(Ok(all)) => {
                 job.show_output([all.stdout.as_deref(), all.stderr.as_deref()], &all.files)
             }

@@ -9,7 +9,7 @@ use sealrun_protocol::{
     message::{ClientMessage, WorkerMessage},
     source::{self, Source},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 const SCHEME: &str = "sealrun://";
 /// A job that was made on another machine takes a round trip or two.
@@ -101,9 +101,14 @@ impl Client {
     }
 
     /// Whether any of the draft's URLs names another worker.
-    pub(super) async fn names_others(&self, draft: &Draft, urls: &Urls) -> bool {
+    pub(super) async fn names_others(
+        &self,
+        draft: &Draft,
+        urls: &Urls,
+        found: &mut HashMap<String, Address>,
+    ) -> bool {
         for name in BTreeSet::from_iter(urls.values().map(|url| &url.worker)) {
-            if self.find_worker(name).await.is_ok_and(|worker| worker != draft.worker) {
+            if self.find_worker_once(name, found).await.is_ok_and(|worker| worker != draft.worker) {
                 return true;
             }
         }
@@ -157,7 +162,7 @@ impl Client {
         if !specs.iter().any(has_url) {
             return Ok(found);
         }
-        let mut keyed = BTreeMap::new();
+        let (mut keyed, mut lenders) = (BTreeMap::new(), HashMap::new());
         for (index, spec) in specs.iter().enumerate() {
             let (worker, Some(key)) = (workers[&spec.worker], &spec.key) else { continue };
             let is_caseless = self.state().core.book().requires_key(worker, &spec.task);
@@ -167,7 +172,8 @@ impl Client {
         for (index, spec) in specs.iter().enumerate().filter(|(_, spec)| has_url(spec)) {
             let outline = self.outline(workers[&spec.worker], spec.clone());
             for (param, url) in outline.map_err(Error::at_index(index))?.urls {
-                let worker = self.find_worker(&url.worker).await.map_err(Error::at_index(index))?;
+                let worker = self.find_worker_once(&url.worker, &mut lenders).await;
+                let worker = worker.map_err(Error::at_index(index))?;
                 let named =
                     |(is_caseless, case)| keyed.get(&(worker, is_caseless, form(&url.job, case)));
                 let row = [(false, Case::Kept), (true, Case::Folded)].into_iter().find_map(named);

@@ -255,7 +255,7 @@ impl Client {
         let workers = self.prepare_workers(&specs).await?;
         let sources = self.inner_sources(&specs, &workers).await?;
         waves(sources.iter())?;
-        let (mut drafts, mut found) = (Vec::new(), Vec::new());
+        let (mut drafts, mut found, mut lenders) = (Vec::new(), Vec::new(), Default::default());
         for (index, (spec, sources)) in specs.into_iter().zip(sources).enumerate() {
             // Without the outcome that it replaces, a left job would find its key taken.
             let spec = Spec { leave: spec.leave && spec.replace.is_none(), ..spec };
@@ -271,7 +271,7 @@ impl Client {
             }
             let needs = [
                 (bytes > MAX_INLINE_BYTES as u64, LARGE_INPUTS),
-                (self.names_others(&draft, &urls).await, OTHER_WORKERS_FILES),
+                (self.names_others(&draft, &urls, &mut lenders).await, OTHER_WORKERS_FILES),
             ];
             for (_, what) in needs.into_iter().filter(|it| it.0) {
                 let checked = self.state().core.book().check_release(draft.worker, what);
@@ -320,6 +320,9 @@ impl Client {
 
     /// A cancelled request's refusal must not answer for a key that another machine has spent since.
     async fn learn_withdrawn(&self, worker: Address, keys: &[&str]) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
         let mut keys = Vec::from_iter(keys.iter().map(ToString::to_string));
         let withdrawn = self.look(move |transaction| {
             keys.iter().try_for_each(|key| transaction.recall_key(worker, key))?;

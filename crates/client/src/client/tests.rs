@@ -1,19 +1,23 @@
 //! Clients that share a home, with no relay.
 
+use super::store::Transaction;
 use crate::{
     Client, Error, Home, JobState, LinkConfig, PlanError, Spec,
     core::{Fact, Record},
 };
-use futures_util::future::{join_all, try_join_all};
+use futures_util::{
+    future::{join_all, try_join_all},
+    poll,
+};
 use sealrun_protocol::{
     GrantId, Identity, JobId, Label, Now, Rng, codec,
     job::{Outcome, Reason, State, Statement, Verdict},
     message::{Card, TaskInfo},
     signed::Signed,
 };
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, fs, pin::pin, sync::mpsc, time::Duration};
 use tempfile::TempDir;
-use tokio::{net::TcpSocket, task::JoinSet};
+use tokio::{net::TcpSocket, sync::oneshot, task::JoinSet};
 
 /// A home with a saved card, whose relay refuses every connection.
 struct Offline {
@@ -446,4 +450,58 @@ async fn a_caller_who_is_not_polled_holds_up_no_other() {
     assert!(tokio::time::timeout(Duration::from_millis(10), &mut neglected).await.is_err());
     drop(held);
     assert!(tokio::time::timeout(Duration::from_secs(10), client.jobs(1)).await.is_ok());
+}
+
+#[tokio::test]
+async fn calls_share_a_turn_but_none_commits_without_the_lock() {
+    let home = Offline::new().await;
+    let (holder, client) = (home.open().await, home.open().await);
+    let ((taken, is_taken), (release, released)) = (oneshot::channel(), mpsc::channel::<()>());
+    let hold = move |_: &mut Transaction| Ok((taken.send(()), released.recv()));
+    let held = tokio::spawn(async move { holder.transact(hold).await.map(drop) });
+    is_taken.await.unwrap();
+    let has_lock = |it: &mut Transaction| Ok(it.has_lock());
+    let (first, mut write, last) =
+        (client.look(has_lock), pin!(client.transact(has_lock)), client.look(has_lock));
+    let mut first = pin!(first);
+    assert!(poll!(&mut first).is_pending() && poll!(&mut write).is_pending());
+    // It is behind a call that waits for the holder, and so only the first look's turn can serve it.
+    assert!(!last.await.unwrap() && !first.await.unwrap());
+    drop(release);
+    assert!(write.await.unwrap());
+    held.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn every_waiting_client_of_a_process_hears_what_is_saved_in_its_home() {
+    let homes = join_all([(); 3].map(|()| Offline::new())).await;
+    let wait = async |home: &Offline| {
+        let client = home.open().await;
+        let job = client.submit(Spec::new("lab", "t")).await.unwrap();
+        let mut endings = client.endings(&[job]).await.unwrap();
+        finish(&home.open().await, job).await;
+        assert_eq!(endings.next().await.unwrap().unwrap().state, JobState::Succeeded);
+    };
+    join_all(homes.iter().map(wait)).await;
+}
+
+#[tokio::test]
+async fn the_ended_rows_of_a_long_sheet_may_leave_memory() {
+    let (home, rows) = (Offline::new().await, 3000);
+    let client = home.open().await;
+    let specs = (0..rows).map(|row| Spec::new("lab", "t").param("row", row));
+    let jobs = client.submit_many(specs.collect()).await.unwrap();
+    let (mut endings, _other) =
+        (client.endings(&jobs).await.unwrap(), client.endings(&jobs[..1]).await.unwrap());
+    let verdict = || Verdict::Ended(Outcome::new(State::Succeeded, Some(true)));
+    let bodies = jobs.iter().map(|&job| Statement { job, time_ms: 0, verdict: verdict() });
+    let bodies = bodies.map(|it| codec::encode(&it)).collect();
+    let signed = jobs.iter().zip(Signed::batch(&worker(), Label::Statement, bodies));
+    let records = Vec::from_iter(signed.map(|(job, it)| Record::Job(*job, Fact::Statement(it))));
+    client.transact(|it| it.commit(records)).await.unwrap();
+    for job in &jobs {
+        assert_eq!(endings.next().await.unwrap().unwrap().job, *job);
+    }
+    let is_watched = |row: usize| client.state().watchers.contains_key(&jobs[row]);
+    assert_eq!([0, 1, rows - 1].map(is_watched), [true, false, true]);
 }

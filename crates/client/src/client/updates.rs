@@ -1,20 +1,22 @@
 //! Waiting for jobs to change.
 
-use super::{Client, store::is_whole};
+use super::{Client, State, store::is_whole};
 use crate::{Error, Given, Job, JobState, Result};
 use futures_util::future::try_join_all;
 use sealrun_protocol::JobId;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     panic::resume_unwind,
 };
 use tokio::{
-    sync::mpsc::{self, UnboundedReceiver},
+    sync::mpsc::{self, UnboundedReceiver, UnboundedSender, WeakUnboundedSender},
     task::JoinSet,
 };
 
 /// Each listing takes a round trip or more, and little of the line.
 const LISTINGS_AT_ONCE: usize = 32;
+/// A job that is watched stays in memory, and its reader may well go on to its result.
+const KEPT_WHEN_FINISHED: usize = 2048;
 
 /// A stream of jobs, which ends when all of them have.
 pub struct Updates {
@@ -24,7 +26,9 @@ pub struct Updates {
     remaining: HashMap<JobId, Option<u64>>,
     /// A job gets a few notices in its life, and one each time that it is asked about.
     changed: UnboundedReceiver<JobId>,
-    finished: Vec<JobId>,
+    sender: WeakUnboundedSender<JobId>,
+    /// The last [`KEPT_WHEN_FINISHED`], which are still watched.
+    finished: VecDeque<JobId>,
     /// Jobs that have ended, and wait for the listing of a large result, or a look at the history.
     unlisted: HashSet<JobId>,
     listings: JoinSet<(JobId, Result<Job>)>,
@@ -152,11 +156,12 @@ impl Client {
             goal,
             remaining,
             changed,
-            finished: Vec::new(),
+            finished: VecDeque::new(),
+            sender: sender.downgrade(),
             unlisted: HashSet::new(),
             listings: JoinSet::new(),
         };
-        let subscribe = move |state: &mut super::State| {
+        let subscribe = move |state: &mut State| {
             let mut any_open = false;
             for job in jobs {
                 let is_open = state.core.book().is_open(job);
@@ -308,21 +313,30 @@ impl Updates {
     fn finish(&mut self, id: JobId) {
         self.unlisted.remove(&id);
         self.remaining.remove(&id);
-        self.finished.push(id);
+        self.finished.push_back(id);
+        if self.finished.len() > KEPT_WHEN_FINISHED
+            && let Some((oldest, own)) = self.finished.pop_front().zip(self.sender.upgrade())
+        {
+            unwatch(&mut self.client.state(), oldest, |sender| sender.same_channel(&own));
+        }
     }
 }
 
 impl Drop for Updates {
     fn drop(&mut self) {
         self.changed.close();
-        let watchers = &mut self.client.state().watchers;
-        for id in self.remaining.keys().chain(&self.finished) {
-            if let Some(senders) = watchers.get_mut(id) {
-                senders.retain(|sender| !sender.is_closed());
-                if senders.is_empty() {
-                    watchers.remove(id);
-                }
-            }
+        let mut state = self.client.state();
+        for &id in self.remaining.keys().chain(&self.finished) {
+            unwatch(&mut state, id, UnboundedSender::is_closed);
+        }
+    }
+}
+
+fn unwatch(state: &mut State, job: JobId, is_done: impl Fn(&UnboundedSender<JobId>) -> bool) {
+    if let Some(senders) = state.watchers.get_mut(&job) {
+        senders.retain(|sender| !is_done(sender));
+        if senders.is_empty() {
+            state.watchers.remove(&job);
         }
     }
 }

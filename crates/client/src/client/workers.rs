@@ -305,12 +305,14 @@ impl Client {
         let _ = self.patiently(worker, end).await;
     }
 
-    pub(super) async fn patiently<T>(
+    /// These waits box the answer at once. Each `async fn` that passed it on would double its room.
+    pub(super) fn patiently<T>(
         &self,
         worker: Address,
         answer: impl Future<Output = T>,
-    ) -> Result<T> {
-        timeout(self.patience(), answer).await.map_err(|_| self.unreachable(worker))
+    ) -> impl Future<Output = Result<T>> {
+        let answer = Box::pin(answer);
+        async move { timeout(self.patience(), answer).await.map_err(|_| self.unreachable(worker)) }
     }
 
     pub(super) fn unreachable(&self, worker: Address) -> Error {
@@ -322,12 +324,12 @@ impl Client {
     }
 
     /// Gives up soon, and at once if the worker is out of reach and its mirrors have no more to say.
-    pub(super) async fn briefly<T>(
+    pub(super) fn briefly<T>(
         &self,
         worker: Address,
         answer: impl Future<Output = T>,
-    ) -> Option<T> {
-        self.briefly_unless(answer, |core| core.is_beyond_reach(worker)).await
+    ) -> impl Future<Output = Option<T>> {
+        self.briefly_unless(Box::pin(answer), move |core| core.is_beyond_reach(worker))
     }
 
     /// Gives up at once if no node can be had or the answer `is_hopeless`.

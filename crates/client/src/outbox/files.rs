@@ -109,6 +109,8 @@ impl Files {
     fn refresh(&self) -> io::Result<()> {
         let (mut listing, stamp) = (self.listing(), self.stamp().unwrap_or_default());
         while stamp.is_none() || stamp != listing.stamp {
+            // If this fails, the old listing must not pass for the present one.
+            listing.stamp = None;
             if let Some(new) = self.list_once()? {
                 *listing = Listing { stamp, ..new };
                 break;

@@ -16,16 +16,18 @@ use crate::{
 use itertools::Itertools;
 use sealrun_protocol::{Hash, JobId};
 use std::{
-    cell::{Cell, OnceCell},
+    cell::{Cell, OnceCell, RefCell},
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::SystemTime,
 };
 
 /// Merging this many rows costs about as much as one search of an index.
 const ROWS_PER_SEARCH: usize = 16;
+/// A row of a long sheet was carried through many segments. There can be too many to keep all open.
+const MAX_OPEN: usize = 16;
 
 /// A segment's place in the history, and a record's offset in it.
 type Place = (usize, u64);
@@ -35,15 +37,15 @@ pub struct History {
     indexes: Vec<(Name, Index)>,
     /// The folder's, from before the indexes were read.
     stamp: Option<SystemTime>,
-    /// Whether a segment was found to differ from its index.
-    has_failed: Cell<bool>,
+    /// Whether a segment was found to differ from its index, or another has become history.
+    is_outdated: Cell<bool>,
     /// How many more searches of single indexes are cheaper than merging them all.
     searches_left: Cell<usize>,
     /// Each row's tag and place, in order. A sheet looks up thousands of tags while other processes
     /// wait for the outbox, and must not search every index for each.
     merged: OnceCell<Vec<(u64, Place)>>,
-    /// The segment that was read last, by its place. There can be too many to keep all open.
-    open: Cell<Option<(usize, Segment)>>,
+    /// The segments that this turn has read last, by their places.
+    open: RefCell<VecDeque<(usize, Segment)>>,
 }
 
 impl History {
@@ -69,16 +71,21 @@ impl History {
             dir: dir.clone(),
             indexes,
             stamp,
-            has_failed: false.into(),
+            is_outdated: false.into(),
             searches_left,
             merged: OnceCell::new(),
-            open: None.into(),
+            open: RefCell::default(),
         })
     }
 
     /// Whether a segment may have been replaced since it was opened.
     pub fn is_stale(&self) -> bool {
-        self.has_failed.get() || self.dir.stamp().is_ok_and(|it| it.is_none() || it != self.stamp)
+        self.is_outdated.get() || self.dir.stamp().is_ok_and(|it| it.is_none() || it != self.stamp)
+    }
+
+    /// The writer has moved to another segment.
+    pub fn note_move(&self) {
+        self.is_outdated.set(true);
     }
 
     /// NFS shows other machines' appends only to a file that is opened anew.
@@ -99,6 +106,19 @@ impl History {
     /// The jobs with a record that has a tag in the range.
     pub fn find(&self, tags: &RangeInclusive<Hash>) -> Result<BTreeSet<JobId>> {
         Ok(self.records(tags)?.iter().filter_map(Record::job).collect())
+    }
+
+    /// Those of [`History::find`], and very seldom another. Each record is read only once for this.
+    pub fn candidates(&self, tag: Hash) -> Result<BTreeSet<JobId>> {
+        let mut jobs = BTreeSet::new();
+        for (number, at) in self.places(&(tag..=tag)) {
+            let owners = &self.indexes[number].1.owners;
+            jobs.extend(match owners.borrow_mut().entry(at) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => *new.insert(self.read(number, at)?.job()),
+            });
+        }
+        Ok(jobs)
     }
 
     /// The job of each writer's newest record with this tag.
@@ -131,7 +151,11 @@ impl History {
             // The other tags take far longer to work out.
             let has_id = record.job().is_some_and(|job| tags.contains(&Hash(job.0)));
             if has_id || record.tags().iter().any(|tag| tags.contains(tag)) {
-                large.extend(locate(&self.dir, &self.indexes[number].0, at, &record));
+                large.extend(locate(
+                    (&self.dir, &self.indexes[number].0, at),
+                    &record,
+                    Weak::new(),
+                ));
                 records.push(record);
             }
         }
@@ -228,21 +252,22 @@ impl History {
     }
 
     fn read(&self, number: usize, offset: u64) -> Result<Record> {
-        let segment = match self.open.take() {
-            Some((open, segment)) if open == number => segment,
-            _ => {
-                let (name, index) = &self.indexes[number];
-                let segment = Segment::open(&self.dir, name)?;
-                if !segment.begins_with(index.extent) {
-                    self.has_failed.set(true);
-                    return Err(segment.replaced());
-                }
-                segment
-            }
-        };
-        let record = segment.read(offset);
-        self.open.set(Some((number, segment)));
-        record
+        let mut open = self.open.borrow_mut();
+        if let Some((_, segment)) = open.iter().find(|it| it.0 == number) {
+            return segment.read(offset);
+        }
+        open.truncate(MAX_OPEN - 1);
+        let (name, index) = &self.indexes[number];
+        // Descriptors may be short.
+        let segment = Segment::open(&self.dir, name).or_else(|_| {
+            open.clear();
+            Segment::open(&self.dir, name)
+        })?;
+        if !segment.begins_with(index.extent) {
+            self.is_outdated.set(true);
+            return Err(segment.replaced());
+        }
+        open.push_front_mut((number, segment)).1.read(offset)
     }
 }
 

@@ -9,11 +9,12 @@ use super::{
     segment::{Extent, HEADER_BYTES, Segment},
 };
 use crate::Result;
-use sealrun_protocol::Hash;
+use sealrun_protocol::{Hash, JobId};
 use sealrun_storage::{
     checksum::{self, crc32_le},
     folder::Access,
 };
+use std::{cell::RefCell, collections::BTreeMap};
 
 const FOLDER: &str = "indexes";
 const VERSION: u8 = 5;
@@ -26,6 +27,8 @@ pub struct Index {
     pub extent: Extent,
     /// Where the last record ends, if the segment was read to make this.
     pub read_to: Option<u64>,
+    /// The jobs of the records that have been looked up, by offset.
+    pub owners: RefCell<BTreeMap<u64, Option<JobId>>>,
 }
 
 impl Index {
@@ -40,7 +43,8 @@ impl Index {
         if let Ok(bytes) = folder.read(&file)
             && let Some([VERSION, rows @ ..]) = checksum::verify(&bytes, crc32_le)
         {
-            return Ok(Self { rows: rows.as_chunks().0.to_vec(), extent, read_to: None });
+            let rows = rows.as_chunks().0.to_vec();
+            return Ok(Self { rows, extent, read_to: None, owners: RefCell::default() });
         }
         let segment = Segment::open(dir, name)?;
         let earlier = earlier.filter(|it| segment.begins_with(it.extent));
@@ -59,7 +63,7 @@ impl Index {
                 file.resize(0).and_then(|()| file.write(0, &bytes, Access::Cached))
             });
         }
-        Ok(Self { rows, extent, read_to: Some(scan.end) })
+        Ok(Self { rows, extent, read_to: Some(scan.end), owners: RefCell::default() })
     }
 }
 

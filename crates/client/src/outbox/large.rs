@@ -3,16 +3,23 @@
 use super::{Files, HEADER_BYTES, Name, Segment};
 use crate::core::{MAX_HELD_BYTES, Record, Stored};
 use sealrun_protocol::{JobId, signed::Signed};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 /// Give these to the core once their records are applied.
 pub type Large = Vec<(JobId, Stored)>;
 
-/// For the record at this place, if it is large.
-pub fn locate(dir: &Arc<Files>, name: &Name, at: u64, record: &Record) -> Option<(JobId, Stored)> {
+/// For the record at this place, if it is large. While it is `kept` in memory, the disk is not read.
+pub fn locate(
+    (dir, name, at): (&Arc<Files>, &Name, u64),
+    record: &Record,
+    kept: Weak<Record>,
+) -> Option<(JobId, Stored)> {
     let signed = record.signed().filter(|signed| signed.body.len() > MAX_HELD_BYTES)?;
     let (dir, name) = (dir.clone(), name.clone());
     let read = move |matches: &dyn Fn(&Signed) -> bool| {
+        if let Some(signed) = kept.upgrade().as_deref().and_then(Record::signed) {
+            return Ok(signed.clone());
+        }
         // A tool may have brought back the name that was last listed.
         dir.segments()?;
         let segment = Segment::open(&dir, &name)?;

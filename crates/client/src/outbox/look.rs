@@ -93,7 +93,7 @@ mod tests {
     use super::*;
     use crate::{
         core::{Fact, Record},
-        outbox::{Header, segment},
+        outbox::{Framed, Header, segment},
     };
     use sealrun_protocol::JobId;
     use std::{fs, path::Path};
@@ -140,7 +140,7 @@ mod tests {
     #[test]
     fn what_another_process_does_is_not_as_left() {
         assert_noticed(|dir, _| turn(&mut open(dir)).append(&[record(3)]).unwrap());
-        assert_noticed(|dir, _| turn(&mut open(dir)).roll(&[], &[]).unwrap());
+        assert_noticed(|dir, _| turn(&mut open(dir)).roll(Framed::default(), &[]).unwrap());
         assert_noticed(|_, outbox| {
             outbox.segment.set_header(Header { synced: HEADER_BYTES, closed: true }).unwrap();
         });

@@ -57,6 +57,10 @@ pub struct Extent {
     mark: u32,
 }
 
+/// The records of a segment that is still to be made, which take far less room like this.
+#[derive(Default)]
+pub struct Framed(pub(super) Vec<u8>);
+
 /// The records from some offset up to the first bad one.
 pub struct Scan {
     pub records: Vec<(u64, Record)>,
@@ -100,13 +104,13 @@ impl Segment {
         Self::create_from(dir, name, frames(records))
     }
 
-    pub fn create_from(dir: &Files, name: &Name, body: Vec<u8>) -> Result<()> {
+    pub fn create_from(dir: &Files, name: &Name, mut body: Vec<u8>) -> Result<()> {
         let content = Content::EMPTY.extended(&body);
         // A suffix says what the file has already.
         let file =
             if name.suffix.is_empty() { format!("{name}{content}") } else { name.to_string() };
-        let bytes = [encode_header(content.len, CLOSED), body].concat();
-        dir.replace(&file, &bytes).at(&dir.path().join(file))
+        body.splice(..0, encode_header(content.len, CLOSED));
+        dir.replace(&file, &body).at(&dir.path().join(file))
     }
 
     /// Replaces a final segment by one with the same jobs, and under the same name.
@@ -256,6 +260,16 @@ impl Segment {
             path: self.path.clone(),
             problem: format!("a newer sealrun wrote it ({what})"),
         }
+    }
+}
+
+impl Framed {
+    pub fn with_capacity(bytes: u64) -> Self {
+        Self(Vec::with_capacity(bytes as usize))
+    }
+
+    pub fn add(&mut self, records: &[Record]) {
+        records.iter().for_each(|record| frame(record, &mut self.0));
     }
 }
 

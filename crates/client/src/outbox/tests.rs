@@ -211,7 +211,7 @@ fn handles_take_turns_and_see_each_other_across_a_roll() {
     assert!(other.lock(false).unwrap().is_none());
     drop(held);
     assert_eq!(lock(&mut other).news, [request(1), request(2)]);
-    lock(&mut one).roll(&[request(2)], &[]).unwrap();
+    lock(&mut one).roll(Framed(segment::frames(&[request(2)])), &[]).unwrap();
     let mut held = lock(&mut other);
     assert!(held.moved && !held.has(JobId([1; 32])));
     held.append(&[request(3)]).unwrap();
@@ -226,7 +226,7 @@ fn a_forked_child_keeps_no_lock_on_an_old_segment() {
         [(); 3].map(|()| Outbox::open(dir.path(), Default::default()).unwrap());
     let inherited = fs::File::create(dir.path().join(locks::own(parent.writer))).unwrap();
     parent.standby.file = Box::new(inherited.try_clone().unwrap());
-    lock(&mut roller).roll(&[], &[]).unwrap();
+    lock(&mut roller).roll(Framed::default(), &[]).unwrap();
     drop(lock(&mut parent));
     assert!(late.lock(false).unwrap().is_some());
 }
@@ -237,7 +237,7 @@ fn a_roll_syncs_the_statements_that_it_leaves_behind() {
     let mut outbox = Outbox::open(dir.path(), Default::default()).unwrap();
     let mut locked = lock(&mut outbox);
     locked.append(&[statement(1)]).unwrap();
-    locked.roll(&[], &[]).unwrap();
+    locked.roll(Framed::default(), &[]).unwrap();
     assert!(SYNCED.take().contains(&fs::read(segment_path(dir.path(), 1)).unwrap()));
 }
 
@@ -253,7 +253,9 @@ fn a_roll_that_died_half_way_leaves_the_segment_in_use() {
 #[test]
 fn history_finds_jobs_with_a_good_a_bad_or_no_index() {
     let (dir, ..) = filled(&[request(1), request(2), statement(1)]);
-    lock(&mut Outbox::open(dir.path(), Default::default()).unwrap()).roll(&[], &[]).unwrap();
+    lock(&mut Outbox::open(dir.path(), Default::default()).unwrap())
+        .roll(Framed::default(), &[])
+        .unwrap();
     let index = fs::read_dir(dir.path().join("indexes")).unwrap().next().unwrap().unwrap().path();
     let spoil = || fs::write(&index, b"\x01 not what was written").unwrap();
     let changes: [&dyn Fn(); 3] = [&|| (), &spoil, &|| fs::remove_file(&index).unwrap()];
@@ -274,7 +276,7 @@ fn history_answers_alike_before_and_after_it_merges_its_indexes() {
     for kind in kinds {
         let mut locked = lock(&mut outbox);
         locked.append(&Vec::from_iter((0..100).map(kind))).unwrap();
-        locked.roll(&[], &[]).unwrap();
+        locked.roll(Framed::default(), &[]).unwrap();
     }
     let mut locked = lock(&mut outbox);
     let history = locked.history().unwrap();
@@ -308,11 +310,11 @@ fn no_job_is_forgotten_however_old_and_far_behind() {
     for records in [&old[..], &[], &[]] {
         let mut locked = lock(&mut outbox);
         locked.append(records).unwrap();
-        locked.roll(&[], &[]).unwrap();
+        locked.roll(Framed::default(), &[]).unwrap();
     }
     file(&dir, 1).set_modified(std::time::UNIX_EPOCH).unwrap();
     file(&dir, 2).set_len(300 << 20).unwrap();
-    lock(&mut outbox).roll(&[], &[]).unwrap();
+    lock(&mut outbox).roll(Framed::default(), &[]).unwrap();
     let mut locked = lock(&mut outbox);
     let (history, intent) = (locked.history().unwrap(), Hash([!4; 32]));
     assert_eq!(history.records(&(Hash([1; 32])..=Hash([4; 32]))).unwrap(), old);
@@ -340,7 +342,7 @@ fn a_look_needs_no_lock_and_sees_no_request_that_may_be_taken_back() {
     // That write fails and is undone, and others take its place.
     file.resize(end).unwrap();
     held.append(&[request(3)]).unwrap();
-    held.roll(&[request(3)], &[]).unwrap();
+    held.roll(Framed(segment::frames(&[request(3)])), &[]).unwrap();
     let held = lock(&mut writer);
     let view = reader.look().unwrap();
     assert_eq!((view.is_held, view.moved, view.has_gap), (false, true, false));

@@ -5,6 +5,7 @@
 
 use super::Segment;
 use crate::core::Record;
+use std::sync::{Arc, Weak};
 
 /// Any more are synced, so that they need not stay in memory.
 pub const MAX_BYTES: u64 = 1 << 20;
@@ -12,23 +13,24 @@ pub const MAX_BYTES: u64 = 1 << 20;
 #[derive(Default)]
 pub struct Unnamed {
     /// With their offsets, in order.
-    records: Vec<(u64, Record)>,
+    records: Vec<(u64, Arc<Record>)>,
     /// The offset of the last that was found in place. A cut before it would take it too.
     checked: u64,
 }
 
 impl Unnamed {
-    /// For each record that is read or written.
-    pub fn note(&mut self, segment: &Segment, at: u64, record: &Record) {
-        if at >= segment.named_len() {
-            self.records.push((at, record.clone()));
+    /// For each record that is read or written. Returns it, for as long as it is kept.
+    pub fn note(&mut self, segment: &Segment, at: u64, record: &Record) -> Weak<Record> {
+        if at < segment.named_len() {
+            return Weak::new();
         }
+        Arc::downgrade(&self.records.push_mut((at, record.clone().into())).1)
     }
 
     /// Whether the segment still has them all. Those that its name now covers are then forgotten.
     pub fn are_in(&mut self, segment: &Segment) -> bool {
         let mut unchecked = self.records.iter().rev().take_while(|(at, _)| *at >= self.checked);
-        if !unchecked.all(|(at, record)| segment.read(*at).is_ok_and(|it| it == *record)) {
+        if !unchecked.all(|(at, record)| segment.read(*at).is_ok_and(|it| it == **record)) {
             return false;
         }
         self.records.drain(..self.records.partition_point(|(at, _)| *at < segment.named_len()));
@@ -37,6 +39,6 @@ impl Unnamed {
     }
 
     pub fn into_records(self) -> Vec<(u64, Record)> {
-        self.records
+        self.records.into_iter().map(|(at, record)| (at, Arc::unwrap_or_clone(record))).collect()
     }
 }

@@ -4,7 +4,7 @@ use super::{Transaction, is_whole};
 use crate::{
     Result,
     core::{Book, Entry, InputUse, MAX_HELD_BYTES, Record},
-    outbox::Parked,
+    outbox::{Framed, Parked},
 };
 use sealrun_protocol::JobId;
 use std::collections::HashSet;
@@ -86,13 +86,15 @@ impl Transaction<'_> {
         if carried_bytes + worker_bytes > bytes / 2 || (carried_bytes > room && !self.is_last) {
             return Ok(());
         }
-        let mut records = book.worker_records();
+        // The sizes are rough.
+        let mut records = Framed::with_capacity((carried_bytes + worker_bytes) * 5 / 4);
+        records.add(&book.worker_records());
         for job in &carried {
-            records.extend(book.records_of(*job)?);
+            records.add(&book.records_of(*job)?);
         }
         sweep(book);
         drop(state);
-        self.outbox.roll(&records, &parked)?;
+        self.outbox.roll(records, &parked)?;
         *self.has_rolled = true;
         let mut state = self.process.state();
         carried.iter().for_each(|job| _ = state.lost_news.remove(job));
