@@ -29,6 +29,7 @@ pub use left::LeftQuota;
 pub use machine::{
     Download, Memos, Mirror, Occupancy, Plan, Reclaim, Tenant, VANISHED_AFTER, Vouched,
 };
+pub use origin::Origin;
 pub use standing::Standing;
 
 /// What mirrors say to each other in a handover, so that the simulator can delay and forge it.

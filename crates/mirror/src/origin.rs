@@ -1,7 +1,7 @@
-//! Tells whether the store's folder was copied or restored.
+//! Tells whether a folder, a mirror's store or a worker's, was copied or restored.
 //!
 //! The file `origin` names its own inode and birth time, which no copy shares. It is made anew
-//! whenever the store has moved on, so a backup that is written over it in place does not fit either.
+//! whenever the folder has moved on, so a backup that is written over it in place does not fit either.
 //! The device is left out, because its number can change with a reboot. So is the change time, which
 //! `chown` and relabelling alter.
 
@@ -22,7 +22,7 @@ const DRAFT: &str = "origin.new";
 #[derive(Clone)]
 pub struct Origin {
     dir: PathBuf,
-    /// The mirror's latest doubt of its store.
+    /// Its owner's latest doubt of the folder.
     pub restore: Option<u64>,
 }
 

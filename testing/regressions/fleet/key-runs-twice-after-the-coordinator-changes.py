@@ -34,6 +34,8 @@ def case_a_backup():
         rig.kill("hub"), shutil.rmtree(rig.dir / "hub")
         (rig.dir / "backup").rename(rig.dir / "hub")
         rig.start_worker("hub")
+        until(lambda: rig.job("fleet", "coordinator")["awaited"] == ["seq"], "a wait for seq alone", 90)
+        rig.cli("fleet", "coordinator", "--without", "seq")
 
 
 def case_a_recovery_waits_for_the_worker_that_is_off():

@@ -12,6 +12,11 @@ impl<D: Disk> Journal<D> {
         self.wake();
     }
 
+    /// Whether the log is on its hosts' mirrors, which vouch for it whatever became of this disk.
+    pub fn has_pins(&self) -> bool {
+        self.log.manifest().is_some_and(|it| it.pins.is_some())
+    }
+
     /// What a standby needs beside the key. There is none until that move is committed.
     pub fn foothold(&self) -> Option<Foothold> {
         let manifest = self.log.manifest().filter(|it| it.pins.is_some() && self.is_settled())?;

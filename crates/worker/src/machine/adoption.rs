@@ -1,7 +1,8 @@
 //! Jobs that an earlier process started, and whose supervisor may have outlived it.
 
 use super::{
-    Result, Worker,
+    Effect, Result, Worker,
+    commits::Step,
     packing::remark,
     scheduler::{Stage, Unspent},
 };
@@ -13,7 +14,7 @@ use sealrun_protocol::{
 };
 use sealrun_runner::{Adoptee, End, Finished, SupervisorId};
 use sealrun_storage::Disk;
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 /// The runner says at once which adopted jobs are lost. No start is recorded before that is heard.
 const FIRST_LOOK: Duration = Duration::from_millis(500);
@@ -29,6 +30,8 @@ pub struct Supervision {
     doubted: Vec<JobId>,
     /// The supervisors that ran in a folder of which this one is a copy.
     originals: Vec<SupervisorId>,
+    /// The folder's files came from a backup or a copy, and the worker has yet to act on that.
+    pub is_restored: bool,
     /// Adopted jobs that another copy of the worker started, or may have.
     foreign: BTreeSet<JobId>,
     /// The adopted jobs of which the run folder held anything at the start.
@@ -62,6 +65,11 @@ impl<D: Disk> Worker<D> {
     /// These supervisors ran in a folder of which this one is a copy. Call it before anything else.
     pub fn set_originals(&mut self, supervisors: Vec<SupervisorId>) {
         self.supervision.originals = supervisors;
+    }
+
+    /// The folder's files came from a backup or a copy. Call it before anything else.
+    pub fn note_restore(&mut self) {
+        self.supervision.is_restored = true;
     }
 
     /// Where the journal says that jobs last ran.
@@ -141,6 +149,9 @@ impl<D: Disk> Worker<D> {
         while self.supervision.doubted.pop_if(is_over).is_some() {}
         if self.supervision.doubted.is_empty() && self.journal.was_behind() && !self.owes_census() {
             self.journal.forget_behind()?;
+        }
+        if mem::take(&mut self.supervision.is_restored) {
+            self.after_commit(Step::Effect(Effect::RenewOrigin));
         }
         Ok(())
     }

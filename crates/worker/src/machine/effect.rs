@@ -64,6 +64,9 @@ pub enum Effect {
         blobs: HashSet<BlobId>,
     },
     SaveSettings(SaveSettings),
+    /// A coordinator's book has changed, so any backup from before now must show as one. A restore
+    /// that the start was told of has been acted on.
+    RenewOrigin,
     /// The answer to the [`Command`] with this number.
     Answer(u64, Answer),
 }

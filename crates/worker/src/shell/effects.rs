@@ -75,6 +75,7 @@ impl Shell {
                 let error = super::settings::save(&self.dir, &files).err();
                 worker.handle_saved_settings(&files, error.map(|it| format!("{it:#}")))?;
             }
+            Effect::RenewOrigin => self.restores.renew(),
             Effect::Answer(number, answer) => {
                 self.askers.remove(&number).map(|asker| asker.send(answer));
             }

@@ -45,6 +45,8 @@ pub struct Instrument {
     pub settings: String,
     applied: Option<Applied>,
     pub is_fenced: bool,
+    /// Its files were put back one by one, which a snapshot's are not.
+    pub is_restored: bool,
     pub card: Option<Card>,
     /// The relay loses its calls to these parties.
     pub out_of_reach: Vec<Address>,
@@ -60,6 +62,7 @@ impl Instrument {
             settings,
             applied: None,
             is_fenced: false,
+            is_restored: false,
             card: None,
             out_of_reach: Vec::new(),
             process: None,
@@ -129,7 +132,7 @@ impl World {
 
     pub(super) fn boot_instrument(&mut self, at: usize) {
         let (now, user) = (self.clock(Who::Instrument(at)), &self.clients[0].user);
-        let Instrument { identity, disk, settings, applied, process, .. } =
+        let Instrument { identity, disk, settings, applied, process, is_restored, .. } =
             &mut self.lab.instruments[at];
         let config =
             Config { applied: applied.clone(), ..Config::parse(settings).expect("valid settings") };
@@ -138,7 +141,12 @@ impl World {
         let sessions = [user, &self.fleet.laptops[0].identity]
             .map(|it| Initiator::new(it, identity.public(), &mut rng).expect("sound keys"));
         match Worker::open(disk.clone(), journal, identity.clone(), config, owner, rng, now) {
-            Ok(worker) => *process = Some((worker, sessions)),
+            Ok(mut worker) => {
+                if *is_restored {
+                    worker.note_restore();
+                }
+                *process = Some((worker, sessions));
+            }
             Err(error) => return self.fail_instrument(at, error),
         }
         self.step_instrument(at, |_, _| Ok(()));
@@ -157,6 +165,7 @@ impl World {
             settings,
             applied,
             out_of_reach,
+            is_restored,
             ..
         } = &mut instruments[at]
         else {
@@ -174,6 +183,7 @@ impl World {
                 Effect::Salvage(job) => {
                     worker.handle_salvaged(job, Ok((Output::default(), false)))?
                 }
+                Effect::RenewOrigin => *is_restored = false,
                 Effect::SaveSettings(files) => {
                     *settings = files.restored.unwrap_or(settings.clone());
                     *applied = files.applied.or(applied.take());

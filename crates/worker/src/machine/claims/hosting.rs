@@ -3,7 +3,7 @@
 use super::{Claims, Due};
 use crate::{
     coordinator::{self, Context, Coordinator, Reply},
-    machine::{Result, Worker, commits::Step, sessions::Caller},
+    machine::{Effect, Result, Worker, commits::Step, sessions::Caller},
     state::record::Record,
 };
 use sealrun_journal::Gap;
@@ -66,7 +66,9 @@ impl<D: Disk> Worker<D> {
 
     /// A disk that went back has only the mirrors' word for its book, and the workers know better.
     pub(super) fn doubt_books_if_rebuilt(&mut self) -> Result {
-        if self.claims.is_some() && self.journal.went_back() {
+        // A backup from the host's last term leaves the journal as a power cut would.
+        let is_restored = self.supervision.is_restored && !self.journal.has_pins();
+        if self.claims.is_some() && (self.journal.went_back() || is_restored) {
             self.doubt_books()?;
             self.claims().owes_census = true;
             self.after_commit(Step::Claims(Due::Census));
@@ -130,9 +132,13 @@ impl<D: Disk> Worker<D> {
     }
 
     fn record_for_coordinator(&mut self, records: Vec<coordinator::Record>) -> Result {
+        let renews = !records.is_empty() && !self.journal.has_pins();
         for record in records {
             let fleet = self.claims().fleet;
             self.record(Record::Coordinator(fleet, record))?;
+        }
+        if renews {
+            self.after_commit(Step::Effect(Effect::RenewOrigin));
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use crate::story::{
     DAY,
     fleet::{BOB, WORKER},
 };
-use crate::world::{Stop, Who};
+use crate::world::{Instrument, Stop, Who};
 use sealrun_protocol::fleet::Action;
 
 #[test]
@@ -223,11 +223,24 @@ fn a_host_whose_disk_went_back_asks_every_worker_although_its_mirrors_agree() ->
     (0..6).try_for_each(|seed| restore_the_host_under_lies(Lab::with_hub(seed)?))
 }
 
+#[test]
+fn a_host_whose_files_were_put_back_asks_every_worker_however_recent_they_are() -> Told {
+    let mut lab = Lab::with_hub(0)?;
+    lab.idle(10)?;
+    let mut backup = lab.instrument(HUB).copy();
+    backup.is_restored = true;
+    expect_a_census_after(lab, backup)
+}
+
 fn restore_the_host_under_lies(mut lab: Lab) -> Told {
     let backup = lab.instrument(HUB).copy();
     lab.world().stop(Who::Instrument(HUB), Stop::Kill);
     lab.turn_on(HUB);
     lab.idle(10)?;
+    expect_a_census_after(lab, backup)
+}
+
+fn expect_a_census_after(mut lab: Lab, backup: Instrument) -> Told {
     let past = lab.world().past();
     let key = lab.spend(0)?;
     lab.turn_off(0);
