@@ -43,6 +43,8 @@ pub struct Pinned {
     pub(super) reading: Option<super::clock::Reading>,
     /// A mirror has said so, which a card from before an upgrade cannot. It is not saved.
     pub(super) has_learnt_rows: bool,
+    /// A mirror of its has answered without the time, as those of 0.5.0 do. It is not saved.
+    pub(super) lacks_clocks: bool,
     pub tasks: Vec<TaskInfo>,
     /// See [`Record::CardHolder`]. Earlier releases did not save it.
     pub(super) card_holder: Option<Address>,
@@ -65,6 +67,7 @@ impl Book {
                     boot,
                     reading,
                     has_learnt_rows: false,
+                    lacks_clocks: false,
                     tasks,
                     card_holder,
                     is_removed,
@@ -445,6 +448,7 @@ impl Book {
             }
             Fact::Again => self.set(job, |entry| entry.again = true),
             Fact::Moved => self.set(job, |entry| entry.has_moved = true),
+            Fact::Guessed(guess) => self.set(job, |entry| entry.guess = Some(guess.into())),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),
         }
     }

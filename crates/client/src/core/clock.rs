@@ -5,6 +5,7 @@
 //! machine that was paused shows one too, so what most of the worker's mirrors have seen pass stays.
 //! Until they or the worker have been heard, either guess could be wrong, and no request is dated.
 //! Across a reboot only they can show a step. They can never make a card older than this clock does.
+//! A request that is dated without them is [checked later](super::guesses).
 
 use super::{
     Core,
@@ -64,6 +65,16 @@ impl Book {
     /// Whether the clock has stepped since the card came, and nobody has said if that time passed.
     pub(super) fn doubts_age(&self, worker: Address) -> bool {
         self.worker(worker).map(|it| self.seen_between(it)).is_some_and(|[from, to]| from < to)
+    }
+
+    /// Whether the worker or its mirrors have told the time, and no step can have gone unseen since.
+    pub(super) fn knows_time_at(&self, worker: Address, now: Now) -> bool {
+        let Some(pinned) = self.worker(worker) else { return false };
+        let serves = |boot: Option<Boot>, told_ms: u64| {
+            now.wall_ms.saturating_sub(told_ms) <= MAX_SKEW_MS || self.step_since(boot).is_some()
+        };
+        serves(pinned.boot, pinned.seen_ms)
+            || self.reading(pinned).is_some_and(|it| serves(it.boot, it.own_ms))
     }
 
     fn seen_between(&self, pinned: &Pinned) -> [u64; 2] {

@@ -41,6 +41,8 @@ pub struct Entry {
     pub replaced: bool,
     /// See [`Fact::Moved`].
     pub(super) has_moved: bool,
+    /// See [`Fact::Guessed`].
+    pub(super) guess: Option<Box<super::Guess>>,
     pub left: bool,
     pub cancel_left: bool,
     /// See [`Fact::Item`].
@@ -280,6 +282,7 @@ impl Entry {
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.wanted.wish());
+        facts.extend(self.guess.as_deref().copied().map(Fact::Guessed));
         facts.extend(self.items.iter().copied().map(Fact::Item));
         facts.extend(self.saved_on.map(|(day, digest)| Fact::SavedOn(day, digest)));
         facts.extend(self.repeats.map(Fact::Repeats));

@@ -97,7 +97,9 @@ impl Core {
             locator.leads_ms.extend(clock_ms.map(|ms| ms.wrapping_sub(now.wall_ms) as i64));
             let clocks = (locator.leads_ms.clone(), members.len());
             self.note_clocks(worker, clocks, now);
-            self.book.worker_mut(worker)?.has_learnt_rows |= knows_rows;
+            let pinned = self.book.worker_mut(worker)?;
+            pinned.has_learnt_rows |= knows_rows;
+            pinned.lacks_clocks |= clock_ms.is_none();
             if !self.book.mirrors_of(worker).contains(&mirror) {
                 self.save(Record::Listed(worker, vec![mirror]));
             }

@@ -23,6 +23,7 @@ mod cards;
 mod clock;
 mod custody;
 mod entry;
+mod guesses;
 mod held;
 mod incoming;
 mod inquiry;
@@ -56,6 +57,7 @@ pub use cards::{CardChoice, CardNeed};
 pub use clock::{Boot, BootClock};
 pub use custody::{Handed, InputUse};
 pub use entry::{Delay, Entry, Hint, Said};
+pub use guesses::Guess;
 pub use held::{Held, MAX_HELD_BYTES, Stored};
 pub use inquiry::Inquiry;
 pub use keys::{KeyJobs, KeyWord};
@@ -444,7 +446,7 @@ impl Core {
         while self.link_is_up && self.commands.is_empty() {
             let Some(&worker) = self.active.first() else {
                 // By now the gate has seen all that is due, so one round serves them all.
-                if self.tend_held(now) {
+                if self.tend_held(now) | self.check_guesses(now) {
                     continue;
                 }
                 break;

@@ -228,7 +228,7 @@ impl Core {
             (self.reagents(&drafts), Vec::new(), Vec::new());
         let (spread, moves) = (Spread::of_drafts(&drafts), self.check_moves(&drafts));
         let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
-        let mut unsaved = Vec::new();
+        let (mut unsaved, mut guesses) = (Vec::new(), Vec::new());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
             let Draft { again, intent, leave, wants_files, .. } = draft;
@@ -263,7 +263,7 @@ impl Core {
                         && self.cancelled_twin(&request).and_then(made_ms) > made_ms(*job);
                     let is_followed = (ends_early
                         || is_outranked
-                        || self.is_stuck(*job)
+                        || self.is_stuck(*job, now)
                         || self.is_late_repeat(*job))
                         && self.may_follow(*job);
                     // The worker judges a cancel by its date, so each command makes its own.
@@ -316,12 +316,16 @@ impl Core {
             if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {
                 return Err(fail(PlanError::Misfit(why)));
             }
+            let lifetime_ms = lifetime_ms.unwrap_or(DEFAULT_LIFETIME_MS);
             self.date(&mut request, lifetime_ms, now).map_err(fail)?;
             let body = request.body();
             if body.len() > MAX_REQUEST_BYTES {
                 return Err(fail(PlanError::TooLarge));
             }
             let job = Request::id_of(&body);
+            let guess =
+                request.task().and_then(|_| self.book.guess(request.worker, lifetime_ms, now));
+            guesses.extend(guess.map(|it| Record::Job(job, it)));
             planned_readers.insert(job, request.readers.clone());
             insisted.extend((again && keyed && request.task().is_some()).then_some(job));
             let earlier = planned.insert(name.or(shortest).unwrap_or(work), job);
@@ -346,6 +350,7 @@ impl Core {
             records.push(Record::Job(job, Fact::Request { signed, made_ms: now.wall_ms, intent }));
             records.extend(cancels.then_some(Record::Job(job, Fact::Cancel)));
         }
+        records.append(&mut guesses);
         records.append(&mut spelt_out);
         records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
         records.extend(insisted.into_iter().map(|job| Record::Job(job, Fact::Again)));
@@ -397,11 +402,12 @@ impl Core {
     }
 
     /// Whether a request will never be accepted, and has no answer that speaks for its key.
-    fn is_stuck(&self, job: JobId) -> bool {
+    fn is_stuck(&self, job: JobId, now: Now) -> bool {
         self.book.job(job).is_some_and(|entry| {
             let is_unknown = matches!(entry.verdict(), Some(Verdict::Unknown(_)));
             let cannot_upload = entry.lacks_inputs && entry.is_open() && !entry.left;
             entry.receipt.is_none() && !entry.cancel && (is_unknown || cannot_upload)
+                || self.book.is_misdated(entry, now) == Some(true)
         })
     }
 
@@ -580,8 +586,7 @@ impl Core {
         })
     }
 
-    fn date(&self, request: &mut Request, ms: Option<u64>, now: Now) -> Result<(), PlanError> {
-        let lifetime_ms = ms.unwrap_or(DEFAULT_LIFETIME_MS);
+    fn date(&self, request: &mut Request, lifetime_ms: u64, now: Now) -> Result<(), PlanError> {
         if !(1..=MAX_LIFETIME_MS).contains(&lifetime_ms) {
             return Err(PlanError::Lifetime);
         }

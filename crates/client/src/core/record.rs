@@ -136,6 +136,9 @@ pub enum Fact {
     /// replacement from a home that does not know where that went.
     #[n(72)]
     Moved,
+    /// Only this machine's clock vouched for its request's deadline.
+    #[n(80)]
+    Guessed(#[n(0)] super::Guess),
 }
 
 impl Fact {

@@ -145,6 +145,13 @@ impl World {
         jobs
     }
 
+    /// Until its process ends, the client's machine tells its boot, and shows no step of its clock.
+    #[cfg(test)]
+    pub fn keep_in_one_boot(&mut self, client: usize) {
+        let boot = || Some(sealrun_client::core::Boot { id: Default::default(), began_ms: 0 });
+        self.step_client(client, |core, _| core.set_boot_clock(boot));
+    }
+
     /// Like [`World::submit`], but only once the core has chosen a card, as a command does.
     pub fn submit_under_card(&mut self, client: usize, draft: Draft) {
         let now = self.clock(Who::Client(client));

@@ -7,7 +7,7 @@ mod glance;
 mod mirrors;
 mod round;
 
-use super::{Book, Core, Delay, Entry, Event, Objection, Pinned, PlanError};
+use super::{Book, Core, Delay, Entry, Event, Objection, Pinned, PlanError, guesses::Unchecked};
 use round::Round;
 use sealrun_protocol::{
     Address, JobId, Now,
@@ -35,6 +35,7 @@ pub(super) struct Inquiries {
     retry_at: Option<Duration>,
     /// Rounds in a row that have left a request held.
     failures: u32,
+    pub unchecked: Unchecked,
 }
 
 /// See [`Core::inquire`].
@@ -156,7 +157,12 @@ impl Inquiries {
 impl Gate<'_> {
     pub fn passage(&mut self, job: JobId) -> Passage {
         let Self { inquiries, book, now, others } = self;
-        let keyed = book.job(job).and_then(|it| Some((it, it.key.as_deref()?, it.task()?)));
+        let entry = book.job(job);
+        if let Some(entry) = entry.filter(|it| book.is_misdated(it, *now) != Some(false)) {
+            inquiries.unchecked.entry(entry.worker).or_default().insert(job);
+            return Passage::Watch;
+        }
+        let keyed = entry.and_then(|it| Some((it, it.key.as_deref()?, it.task()?)));
         let standing = match keyed.filter(|(it, ..)| it.may_repeat() && !it.again) {
             Some((entry, key, task)) => {
                 let kind = (task, book.is_reagent(entry));
@@ -261,7 +267,7 @@ impl Core {
     }
 
     /// Has the gate judge these requests again.
-    fn bring_up(&mut self, jobs: Vec<JobId>) {
+    pub(super) fn bring_up(&mut self, jobs: Vec<JobId>) {
         for job in jobs {
             let Some(entry) = self.book.job(job).filter(|it| it.may_repeat()) else {
                 self.inquiries.held.remove(&job);
@@ -278,13 +284,18 @@ impl Core {
 
     /// The request is saved, and may have been sent, so it waits where a new one would be refused.
     fn hold_for(&mut self, job: JobId, other: Address, now: Now) {
-        self.inquiries.held.entry(job).or_insert(false);
-        self.inquiries.retry_at.get_or_insert(now.tick + FRESH);
         let name = self.book.name_of(other);
         let why = format!(
             "worker {name}, or its mirrors, to say whether it has used this key. Switch it on, or run \
              `sealrun remove {name}` if it is gone for good"
         );
+        self.hold(job, why, now);
+    }
+
+    /// The gate will judge it again in a while.
+    pub(super) fn hold(&mut self, job: JobId, why: String, now: Now) {
+        self.inquiries.held.entry(job).or_insert(false);
+        self.inquiries.retry_at.get_or_insert(now.tick + FRESH);
         self.book
             .job_mut(job)
             .into_iter()

@@ -257,7 +257,10 @@ impl Core {
 
     /// Whether something cannot be left for the worker because its mirrors are silent.
     pub fn lacks_mirrors(&self, worker: Address) -> bool {
-        self.peers.get(&worker).is_some_and(|peer| peer.leaving.items.is_overdue())
+        self.peers.get(&worker).is_some_and(|peer| {
+            let awaits_time = self.inquiries.unchecked.contains_key(&worker) && peer.absent;
+            peer.leaving.items.is_overdue() || awaits_time && !peer.leaving.is_idle()
+        })
     }
 
     pub(super) fn begin_leaving(&mut self, job: JobId) {

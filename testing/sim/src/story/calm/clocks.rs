@@ -33,8 +33,26 @@ impl Story {
         }
     }
 
+    /// As the client advises. Unless a clock has been wrong, it must hold back no request for its deadline.
+    fn cancel_misdated_requests(&mut self) {
+        let world = &mut self.world;
+        let was_wrong = world.report.counts.contains_key("fault: clock skew or jump");
+        for client in (0..CLIENTS).filter(|_| was_wrong) {
+            let now = world.clock(Who::Client(client));
+            let Some(book) = world.clients[client].book() else { continue };
+            let is_misdated =
+                |job: &_| book.job(*job).and_then(|it| book.is_misdated(it, now)) == Some(true);
+            let made = world.clients[client].requests.iter().map(Request::id);
+            for job in Vec::from_iter(made.filter(is_misdated)) {
+                world.report.count("user: cancelled a request that a wrong clock had dated");
+                world.cancel(client, job);
+            }
+        }
+    }
+
     /// A job that may have been accepted late waits for its user's word.
     pub(in crate::story) fn release_late_jobs(&mut self) {
+        self.cancel_misdated_requests();
         let (worker, world) = (self.world.worker.address(), &mut self.world);
         for client in 0..CLIENTS {
             let Some(book) = world.clients[client].book() else { continue };

@@ -293,6 +293,7 @@ fn a_worker_with_a_flat_battery_needs_nobodys_word() -> Told {
 fn a_cancel_that_expired_in_the_disputed_time_spares_a_later_job() -> Told {
     let mut story = on_three_nodes()?;
     story.world.command(0, Command::Pause { task: None });
+    story.world.keep_in_one_boot(1);
     story.world.query(1, ClientMessage::Tasks);
     story.world.run_for(SECOND)?;
     story.world.switch_off(WORKER);

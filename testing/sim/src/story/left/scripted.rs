@@ -296,7 +296,12 @@ fn cancel_by_id(seed: u64, nodes: usize) -> Told {
 #[test]
 fn a_former_member_is_read_until_its_left_jobs_are_decided() -> Told {
     let (mut story, members) = begin(1, 5)?;
+    story.world.switch_on(WORKER);
+    story.world.keep_in_one_boot(0);
+    story.run_a_new_job()?;
+    story.world.switch_off(WORKER);
     story.world.switch_off(Who::Node(members[2]));
+    // Its clock gains the day little by little, so that it cannot know.
     story.world[Who::Client(0)].skew_ms = DAY.as_millis() as i64;
     let job = story.leave_one(0)?;
     story.world.switch_off(Who::Client(0));

@@ -54,3 +54,41 @@ fn a_step_of_a_clients_clock_stretches_no_left_request() -> Result<(), Violation
     }
     Ok(())
 }
+
+/// Saves a job for 10 minutes while no node answers, a day after the last card. The nodes return after
+/// `outage`, and the worker `absence` later. Says whether it runs.
+fn runs_if_made_blind(ahead_ms: i64, [outage, absence]: [Duration; 2]) -> Result<bool, Violation> {
+    let mut story = Story::new(World::new(Dice::new(1), 3, TASKS.into()), false);
+    story.calm()?;
+    story.wait_for(Story::few_or_lagging)?;
+    let world = &mut story.world;
+    world.are_tasks_sure = true;
+    world.query(0, ClientMessage::Tasks);
+    world.run_for(MINUTE)?;
+    let nodes = [0, 1, 2].map(Who::Node);
+    nodes.into_iter().chain([WORKER]).for_each(|who| world.switch_off(who));
+    world.leap(DAY);
+    world[Who::Client(0)].skew_ms += ahead_ms;
+    world.run_for(MINUTE)?;
+    let draft = Draft { leave: true, lifetime_ms: Some(600_000), ..story.draft("quick") };
+    let world = &mut story.world;
+    world.submit_under_card(0, draft);
+    world.run_for(outage)?;
+    let book = world.clients[0].book().expect("it runs");
+    let (job, _) = book.jobs().into_iter().find(|(_, it)| it.is_open()).expect("it was saved");
+    nodes.into_iter().for_each(|who| world.switch_on(who));
+    world.run_for(absence)?;
+    // So only a request that was left can run.
+    world.switch_off(Who::Client(0));
+    world.switch_on(WORKER);
+    world.run_for(MINUTE)?;
+    Ok(world.checker.has_run(job))
+}
+
+#[test]
+fn a_request_that_was_dated_blind_is_left_only_if_its_deadline_is_true() -> Result<(), Violation> {
+    for times in [[MINUTE, 20 * MINUTE], [20 * MINUTE, 2 * MINUTE]] {
+        require(!runs_if_made_blind(HOUR_MS, times)?, Promise::P4, "an expired request ran")?;
+    }
+    require(runs_if_made_blind(0, [MINUTE, 2 * MINUTE])?, Promise::Progress, "a sound one did not")
+}
