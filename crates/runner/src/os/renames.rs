@@ -17,8 +17,11 @@ pub struct Renames(pub OwnedFd);
 impl Renames {
     /// For the file system of this folder, which it begins to watch.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        let folder = File::open(folder)?;
-        let watching = |it: Self| it.add(&folder).map(|()| it);
+        Self::of(&File::open(folder)?)
+    }
+
+    pub fn of(folder: &File) -> io::Result<Self> {
+        let watching = |it: Self| it.add(folder).map(|()| it);
         match Self::group().and_then(watching) {
             // An account that has used up its groups has so many workers that they would take every instance.
             Err(error) if error.raw_os_error() != Some(libc::EMFILE) => {
