@@ -581,7 +581,7 @@ impl Core {
             priority: draft.priority.unless_normal(),
             key_status: None,
             takes_trees: None,
-            row: draft.row.filter(|_| self.book.knows_rows(worker)).map(Box::new),
+            row: draft.row.filter(|_| self.names_rows(worker)).map(Box::new),
             sheet: draft.sheet.filter(|_| self.book.knows_rows(worker)),
         })
     }

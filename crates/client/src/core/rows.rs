@@ -1,6 +1,6 @@
 //! What the book says of sheets' rows without keys.
 
-use super::{Book, Reach};
+use super::{Book, Core, Reach};
 use sealrun_protocol::{Address, Hash, JobId};
 use std::collections::HashMap;
 
@@ -22,6 +22,17 @@ pub struct RowJob {
     pub made_ms: Option<u64>,
     /// The worker has yet to say what becomes of that request.
     pub is_pending: bool,
+}
+
+impl Core {
+    /// The saved card may be a backup's, from before the worker's upgrade. Unless somebody has just
+    /// said that it is still of 0.5.0, a refusal by that release is the lesser harm than a second run.
+    pub(super) fn names_rows(&self, worker: Address) -> bool {
+        let has_answered = self.peers.get(&worker).is_some_and(|peer| peer.card.is_some());
+        let pinned = self.book.worker(worker);
+        let have_mirrors = pinned.is_some_and(|it| it.reading.is_some() || it.lacks_clocks);
+        self.book.knows_rows(worker) || !(has_answered || have_mirrors)
+    }
 }
 
 impl Book {
