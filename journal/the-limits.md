@@ -108,6 +108,74 @@ once would. The script allows one such for each slot.
 
 **It stands.** **Ran:** a revocation that could be hidden exits with 14 and says so, and holds once it is repeated. An identity that a recovery brought back can be revoked.
 
+## Six more, which were bugs
+
+Each of these was listed as a bug. A model mended what it could, and argues here that no safe default removes the rest. Nobody else has yet tried to refute them.
+
+### 10. An exact clone drives an instrument without keys
+
+A clone with [other network cards](bugs/a-clone-of-a-disk-drives-an-instrument-without-keys.md) is noticed now. One with the same disk, machine ID and card reads just what the original would after a power cut.
+
+| Tried | Result |
+|---|---|
+| Pause every task with `slots = 1` after a lost run. | Each power cut would wait for a person. `pause_on_interrupt` asks for that. |
+| Read more of the hardware, such as the firmware's UUID or the disk's serial number. | It would notice a few more clones. Whoever keeps the card's address can keep those, and two containers on one machine share them. |
+| Ask the mirrors whether the original still calls. | It is cut off, so it is as silent as a machine without power. |
+
+**Ran:** an exact clone leaves the instrument alone under `pause_on_interrupt`, and a power cut pauses nothing.
+
+### 11. A coordinator's snapshot passes for a power cut
+
+[Restored files](bugs/a-recent-backup-of-a-coordinator-passes-for-a-power-cut.md) are noticed now. A snapshot with a reboot, under mirrors that all went back or lie, is the second limit again.
+
+| Tried | Result |
+|---|---|
+| Ask every worker after each reboot. | One instrument that is off would stop the fleet's reagents after a plain reboot. |
+| Have each worker show the newest commit that it has heard of. | The worker that ran the key is off, and the one that asks has heard nothing later. |
+| Take any entry that only the mirrors have for a restore. | A power cut in a commit leaves that too, and mirrors that lie need show none. |
+
+**Ran:** after `rsync` or `cp` the key stays spent, and the next plain reboot waits for nobody.
+
+### 12. A tight upload loses what it has freed
+
+A part is freed only when it is on the worker's disk and on a quorum, which is all that a confirmed result ever has. The fault that takes it is the third limit's, and on a roomy disk it takes the whole result a little later.
+
+| Tried | Result |
+|---|---|
+| Free nothing. | A result of over half the free room could never be stored. |
+| Keep the files, and let the sealed copies make way, as a tree does. | That moves the loss to just after the outcome, when the files turn into the copies. The user has then been told `succeeded`, where now they are told `interrupted`. It needs two holders and a client of this release. |
+| Keep the sealed copy in the run folder. | That folder is left out of backups only by advice, and the units mount the two apart. |
+
+**This is the closest of the six,** since the second option does shorten the time at risk. **Ran:** a restore of the worker or of its only node loses nothing. After both, no holes are delivered, the file is named and the key stays spent.
+
+### 13. A crash follows a job's end
+
+Whatever records an exit comes after it, and may not call the job a success before its files are safe. So some crash always falls in between.
+
+| Tried | Result |
+|---|---|
+| Sync every job's output and note its exit, as for long jobs. | The gap then lasts for two syncs in place of one reading and one commit, and every short job pays for them. |
+| Note the exit without a sync, with the boot's ID. | It would survive a kill of the worker and its shims, but no power cut. Each job pays a write, and a kill can still come before it. |
+
+**Ran:** with the worker stopped to widen the gap, a short job is `interrupted` with all its output, and does not run again.
+
+### 14. A clock is wrong only while nobody can be reached
+
+A [stretched deadline](bugs/a-clock-that-jumps-across-a-reboot-stretches-a-deadline.md) is noticed now, unless the clock is put right unseen and real time has since passed the time that it showed. The home is then
+just what a right clock would have left if the request had been made that much later.
+
+| Tried | Result |
+|---|---|
+| Save no request while offline after a reboot. | On Windows and macOS that would be every offline request. |
+| Count no time that nobody has vouched for. | A laptop that was off overnight would make requests that had expired already. |
+
+**Ran:** whether the clock stays ahead or is put right in that boot, the request does not start, and its key is free.
+
+### 15. An unconfirmed revocation lets its user read
+
+A worker that could not save one now [pauses at its next start](bugs/a-restart-after-an-unsaved-revocation-runs-its-job.md). It could refuse all reads too, but the mirrors have not had the revocation, and go on
+serving that user. The command has failed, and has said both. **Ran:** nothing starts until it is repeated.
+
 ## The scripts
 
 Twenty-two scripts demanded what these limits rule out, or took a true refusal for a bug, and were expected to fail. Twenty of them keep their faults and now assert the **Ran** lines above, or the like, in `testing/regressions/limits`.

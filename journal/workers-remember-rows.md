@@ -45,7 +45,8 @@ None of these was timed. A sheet with keyless rows takes one more round trip for
 150 bytes to the entry that accepts it, and four or five entries of 32 bytes to an index in memory. Other jobs cost one lookup when they are dropped.
 
 ## Limits
-- A row that 0.5.0 sent or accepted is known only to its home. So is one that was signed while the saved card was still from 0.5.0, and no mirror answered.
+- A row that 0.5.0 sent or accepted is known only to its home. An upgraded worker could make rows of the jobs that it still keeps. That is not built:
+  it would serve for one week, and could not tell 0.5.0's rows from its single jobs.
 - A worker forgets a row once its job is dropped and `max_rows` newer ones have come, from any user, or when it loses its journal and its mirrors.
 - A row is known on one worker. Changing the sheet's `worker` makes it new work, as before.
 - Single jobs without a key are still separate requests.

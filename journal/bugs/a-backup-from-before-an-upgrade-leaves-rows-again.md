@@ -10,4 +10,7 @@
 the worker is silent. A mirror that lies can cause only a refusal, or what happened before. Always naming the row would have been simpler, but a sheet
 that is left for a worker on 0.5.0 would then be refused after its user had gone home.
 
-**Test.** `testing/regressions/client/a-backup-from-before-an-upgrade-leaves-rows-again.py`.
+**With nobody in reach** the rows still ran again. The client now names them then, since nothing can be left and its user is still there. A worker that is truly of 0.5.0
+refuses them, and the next run of the sheet sends them without names.
+
+**Tests.** `testing/regressions/client/a-backup-from-before-an-upgrade-leaves-rows-again.py`, and `a-backup-from-before-an-upgrade-saves-rows-again-offline.py` beside it.

@@ -17,7 +17,10 @@ that it watches was renamed, whatever their times suggest. It only ever overrule
 **Without fanotify,** as for ordinary accounts before Linux 5.13, in containers and on some file systems, the alarm remained. There the shims now share one inotify
 instance in the same way. An account that has only used up its groups gets none, since that many workers would take every instance.
 
-**Still open,** with no script: beyond those groups, for a folder that the account cannot list, and in shims that have lived through a true rename.
+**After a true rename** the group vouches for nothing, so each shim that has lived through one makes a group of its own before its next job. It looks ten times a second at most.
+
+**Still open** beyond those groups, and for a folder that the account cannot list, as `runner/a-backup-interrupts-a-job-under-a-folder-that-cannot-be-listed.py` shows.
+A watch of the folder above that one would see its rename. But it would see the backup's own renames there too, so somebody would have to read the events.
 
 **Tests.** `testing/regressions/limits/a-backup-that-only-reads-interrupts-a-starting-job.py` and
 `testing/regressions/runner/a-backup-interrupts-a-starting-job-without-fanotify.py`.

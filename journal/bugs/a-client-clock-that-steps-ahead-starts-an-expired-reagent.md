@@ -23,7 +23,7 @@ outbox then read an older one over it, before they were signed. A saved card now
 **Cost.** One round trip when the worker is off and the card's age is in doubt. After a step or a pause of over 5 minutes, a machine that reaches
 neither the worker nor most of its mirrors cannot save a new request for it (`unreachable`).
 
-**Still open.** If no mirror can be reached, a step across a reboot is not seen.
+If no mirror can be reached, a step across a reboot is [seen only later](a-clock-that-jumps-across-a-reboot-stretches-a-deadline.md).
 
 **Test.** `testing/regressions/client/a-client-clock-that-steps-ahead-starts-an-expired-reagent.py`, and the story
 `a_step_of_a_clients_clock_stretches_no_left_request`. The simulator has no time since boot, so `crates/client/tests/core/clocks.rs` covers that.

@@ -9,5 +9,5 @@
   failed `fleet/restored-backup-leaves-the-fleet.py`, so the host now calls each worker first.
 - **A second round.** The story ran the key twice once its timing changed. A restored disk that bid for a term before its first copied entry came took
   that entry's term for one of its own, and so for a power cut's loss. It now compares with the term that it had when it was opened.
-- **What remains.** A backup from the host's last term, or a crash between that bid and that entry, passes for a power cut.
+- **What remains.** A snapshot from the host's last term, or a crash between that bid and that entry, passes for a power cut. [Restored files do not](a-recent-backup-of-a-coordinator-passes-for-a-power-cut.md).
   Such mirrors can also hide the host's own keys, and a worker of which no other has heard.

@@ -20,6 +20,7 @@ def crash(then, more="require_key = true", seconds=0):
         start(rig)
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "60s")
         rig.cli("run", "w", "seq", "--key", "FC2", "--wait", "60s")
+        need(rig.starts()["began"] == 2, f"two jobs started {rig.starts()['began']} times")
         until(lambda: not list(rig.dir.glob("w.jobs/handovers/*")), "the handovers to go")
         return job["state"], len((rig.dir / "got/reads").read_text().split())
 
@@ -32,6 +33,12 @@ def case_the_run_succeeds():
 def case_so_does_a_long_job_that_is_no_reagent():
     end = crash(then=lambda reads: None, more="", seconds=5)
     need(end == ("succeeded", 99999), f"{end}")
+
+
+def case_a_short_job_is_at_worst_interrupted_with_its_output():
+    end = crash(then=lambda reads: None, more="")
+    need(end in [("interrupted", 99999), ("succeeded", 99999)], f"{end}")
+    return end[0]
 
 
 def case_it_does_not_if_its_output_has_changed():
