@@ -74,7 +74,7 @@ def case_removing_a_dead_member_ends_its_job_at_once():
 def case_releasing_the_host_releases_its_pool():
     with Rig(relays=3) as rig:
         make_pool(rig, [1])
-        subprocess.run(["cp", "-a", "hub", "clone"], cwd=rig.dir, check=True)
+        copy_live("cp", "-aT", "hub", "clone", cwd=rig.dir)
         # Only the pool's copy runs, as when a clone of the host wins the pool and loses the rest.
         rig.folders["clone"] = next((rig.dir / "clone").glob("pools/*/journal")).parent
         rig.start_worker("clone")
