@@ -154,7 +154,9 @@ impl<D: Disk> Mirror<D> {
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let (left, held_bytes) = (self.left.mark(caller), self.held_bytes(caller));
-        let rules_out = (state.last.seq == 0).then(|| self.ruled_out()).filter(|it| !it.is_empty());
+        // One that has dropped the log no longer shows the worker's commits.
+        let is_stranger = state.last.seq == 0 && state.successors.is_none();
+        let rules_out = is_stranger.then(|| self.ruled_out()).filter(|it| !it.is_empty());
         let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, rules_out, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;

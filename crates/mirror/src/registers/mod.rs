@@ -331,7 +331,7 @@ impl Keeper {
     }
 
     fn save_neighbours<D: Disk>(&mut self, store: &mut Store<D>) -> Result<(), Error> {
-        if std::mem::take(&mut self.peers.has_news) {
+        if self.peers.take_news() {
             let all = self.peers.neighbours().cloned().collect();
             let neighbours = Neighbours { restore: self.restore, all };
             if neighbours != self.neighbours {

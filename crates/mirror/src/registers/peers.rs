@@ -28,8 +28,9 @@ pub struct Peers {
     peers: Option<Vec<Peer>>,
     /// What an earlier run had seen, until then.
     earlier: Vec<Neighbour>,
-    /// [`Self::neighbours`] may have changed.
-    pub has_news: bool,
+    /// Whether a node that is not among those must have joined since.
+    is_earlier_whole: bool,
+    has_news: bool,
     list_at: Option<Duration>,
     newest_read: u64,
     rng: Rng,
@@ -66,6 +67,7 @@ impl Peers {
             own,
             peers: None,
             earlier,
+            is_earlier_whole: true,
             has_news: false,
             list_at: None,
             newest_read: FIRST_READ,
@@ -77,9 +79,15 @@ impl Peers {
         self.iter().map(|peer| &peer.seen).chain(&self.earlier)
     }
 
+    /// Whether [`Self::neighbours`] may have changed. An old disk's are not saved as new ones.
+    pub fn take_news(&mut self) -> bool {
+        self.peers.is_some() && std::mem::take(&mut self.has_news)
+    }
+
     /// The disk may have gone back, and then passes a node's second disk for its first.
     pub fn forget_joins(&mut self) {
-        self.earlier.clear();
+        self.is_earlier_whole = false;
+        self.earlier.iter_mut().for_each(|it| it.is_added = false);
         self.peers.iter_mut().flatten().for_each(|peer| peer.seen.is_added = false);
         self.has_news = true;
     }
@@ -114,7 +122,9 @@ impl Peers {
                 return Neighbour { node: node.into(), ..before.clone() };
             }
             Some(before) => before.is_added && before.mirror.is_none(),
-            None => self.neighbours().next().is_some(),
+            None => {
+                self.iter().next().is_some() || self.is_earlier_whole && !self.earlier.is_empty()
+            }
         };
         Neighbour { node: node.into(), mirror, is_added, shares_all_journals: false }
     }
