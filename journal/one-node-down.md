@@ -59,6 +59,22 @@ One node is down, and another has lost power. The running worker names the first
   since. Only another copy's commits can be missing, as after a plain restart.
 - **The node returned while the worker was off,** and the mirrors brought it level, perhaps over another copy's entries. A mirror now reports the last entry that it has ever given up.
 
+## All at once
+
+`testing/regressions/absence/everything-goes-wrong-at-once.py` has a fleet with three hosts and a pool of six, of which two are off and one fails every job. One node is killed, the other two restart and reboot
+in order, and the coordinator's host is killed, 10 s apart. Five people work throughout. These are their longest waits in three runs, on loopback, with assertions and on a loaded machine. The goal is 15 s.
+
+| The person | Turns in a run | Longest wait, s |
+|---|---|---|
+| Collects 3 MB of an absent worker's, from a new home | 56 to 62 | 0.4, 0.7, 0.3 |
+| Runs a reagent | 158 to 188 | 8.2, 3.7, 7.9 |
+| Is invited, joins and runs a job | 20 | 2.8, 2.5, 4.7 |
+| Enrols a worker, and runs a reagent there | 8 to 9 | 1.1, 1.3, 1.2 |
+| Sends the pool a sheet of 10 or 100 rows | 49 to 52 | 3.6, 3.6, 6.3 |
+
+The script's first two forms failed. `join` exits with 14 while the hosts take over, so that person now repeats it. And rows that were sent to a member just after its power cut waited for it, as
+they must, so the work now begins once the pool has missed those members. The broken member's failures count as answers.
+
 ## Waits that stay
 
 | The wait | What going on could do |
