@@ -323,6 +323,11 @@ impl Outflow {
         self.is_verified
     }
 
+    /// After a failed sync, the folder may come to read as zeros.
+    pub fn has_all_in_folder(&self) -> bool {
+        self.is_verified && self.folder != Synced::Failed
+    }
+
     pub fn is_closing(&self) -> bool {
         matches!(self.stage, Stage::Closing { .. })
     }

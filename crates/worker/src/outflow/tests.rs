@@ -85,6 +85,7 @@ fn after_a_failed_sync_no_segment_is_given_up_for_room() {
         let full = Facts { are_mirrors_full: true, must_yield: true, ..FACTS };
         let flows = serve(&mut outflow, full, syncs_fail);
         assert_eq!(flows.iter().any(|flow| matches!(flow, Flow::Drop(_))), syncs_fail == 0);
+        assert_eq!(outflow.has_all_in_folder(), syncs_fail == 0, "a cancel would give them up");
     }
 }
 

@@ -119,7 +119,7 @@ impl<D: Disk> Worker<D> {
     /// Only the folder is then kept. If that may lack what the segments have, full mirrors are no
     /// reason to give them up.
     pub(super) fn give_up_tree(&mut self, job: JobId) -> Result {
-        if self.outflows.get(job).is_some_and(Outflow::is_verified)
+        if self.outflows.get(job).is_some_and(Outflow::has_all_in_folder)
             || self.scheduler[&job].waiting.is_some()
         {
             self.packer(job).given_up = true;
