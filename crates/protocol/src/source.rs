@@ -28,6 +28,8 @@ const MAX_NAMED_IN_FULL: usize = 256;
 const SHORT_ID_BYTES: usize = 12;
 /// How many of a user's other workers one remembers, so that their permits outlast a rotation.
 pub const MAX_BORROWERS: usize = 512;
+/// A borrower that can read a tree ends its tickets with this. A lender of 0.5.0 would refuse a new field.
+pub const READS_TREES: &[u8; 8] = b"sr/trees";
 
 /// A job whose files a request takes.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

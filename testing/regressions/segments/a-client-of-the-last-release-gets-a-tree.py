@@ -19,12 +19,14 @@ def last_release():
 def upgraded_worker(rig):
     """Alice's home stays with 0.5.0, under which the worker has stored the result `before`."""
     with last_release():
-        rig.add_worker("w", rig.add_user())
+        owner = rig.add_user()
+        rig.add_worker("w", owner)
         rig.cli("submit", "w", "reagent", "tag=before", LARGE, "--key", "before")
         rig.cli("wait", "w/before", "--wait", "120s")
         shutil.copytree(rig.dir / "alice", rig.dir / "laptop")
         rig.cli("worker", "stop", "--wait", "--dir", "w"), rig.kill("w")
     rig.start_worker("w")
+    return owner
 
 
 def case_old_requests_and_results_stay_blobs():
@@ -53,6 +55,35 @@ def case_an_old_home_meets_a_tree():
         need(rig.starts()["tree"] == 1, "the key ran again")
         rig.cli("fetch", "w/tree", "--out", "upgraded", "--wait", "120s")
         need(rig.intact("tree", "upgraded"), "the upgraded home lacks the result")
+
+
+def case_an_old_workers_step_on_a_tree_waits_for_its_upgrade():
+    with Rig(relays=3) as rig:
+        owner = upgraded_worker(rig)
+        rig.cli("tasks", "w", user="laptop")
+        with last_release():
+            task = shell_task("copy", 'cp "$1" data.bin', "reads")
+            rig.add_worker("old", owner, tasks=task)
+        job = "w", "reagent", "tag=tree", "seconds=held", LARGE, "--key", "tree"
+        rig.cli("submit", *job, user="laptop")
+        with last_release():
+            rig.cli("submit", "old", "copy", "reads=sealrun://w/tree/data.bin", "--key", "step")
+        rig.let_end("tree")
+
+        def step():
+            return rig.job("status", "old/step")
+
+        def is_told():
+            job = step()
+            need(job["state"] != "failed", f"the step has spent its key: {job}")
+            return "upgraded" in (job.get("waiting") or "")
+
+        until(is_told, "the reason for its wait", 120)
+        with last_release():
+            rig.cli("worker", "stop", "--wait", "--dir", "old"), rig.kill("old")
+        rig.start_worker("old")
+        rig.cli("wait", "old/step", "--out", "copied", "--wait", "120s")
+        need(rig.intact("tree", "copied"), "the step lacks its source's file")
 
 
 main(globals())

@@ -11,11 +11,11 @@ use crate::state::{
 use sealrun_protocol::{
     Address, JobId, Label, SessionId, codec,
     fleet::{Kind, Roster},
-    job::{Outcome, Reason, Statement, Verdict},
+    job::{Outcome, Payload, Reason, Statement, Verdict},
     limits::RETENTION_MS,
     message::{ClientMessage, WorkerMessage},
     signed::Signed,
-    source::{Access, Loan, MAX_BORROWERS, Permit, Terms},
+    source::{Access, Loan, MAX_BORROWERS, Permit, READS_TREES, Terms},
 };
 use sealrun_storage::Disk;
 use sealrun_transfer::{sequence::Sequence, wire::Pass};
@@ -129,7 +129,13 @@ impl<D: Disk> Worker<D> {
         {
             self.mailbox.note_owed(job);
         }
-        if let Some(mut loan) = self.loan_of(job, user)? {
+        // It would take the outcome for unknown, fail its step and spend that step's key.
+        if !ticket.0.ends_with(READS_TREES) && self.has_tree_as_result(job)? {
+            let why = format!(
+                "this job's worker to be upgraded, since it cannot read the large result of job {job:.12}"
+            );
+            self.sessions.send(caller.session, WorkerMessage::Waiting(ticket, why));
+        } else if let Some(mut loan) = self.loan_of(job, user)? {
             if job != named {
                 let Statement { verdict, .. } = codec::decode(&loan.statement.body)?;
                 loan.digest = Some(loan.statement.digest());
@@ -142,6 +148,11 @@ impl<D: Disk> Worker<D> {
             );
         }
         Ok(())
+    }
+
+    fn has_tree_as_result(&mut self, job: JobId) -> Result<bool> {
+        let verdict = self.last_verdict(job, self.state.jobs[&job])?.verdict;
+        Ok(matches!(verdict, Verdict::Ended(Outcome { output: Some(Payload::Tree(_)), .. })))
     }
 
     /// Whether the job is known, and its last statement is yet to be committed.

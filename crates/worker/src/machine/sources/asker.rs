@@ -7,7 +7,7 @@ use sealrun_protocol::{
     job::Statement,
     mailbox::Message,
     route::{LinkCommand, LinkEvent},
-    source::{Loan, Permit},
+    source::{Loan, Permit, READS_TREES},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -162,5 +162,7 @@ impl Asker {
 }
 
 fn ticket((job, index): Slot) -> JobId {
-    JobId(Hash::labelled("sealrun/1/ticket", &[&job.0, &(index as u32).to_be_bytes()]).0)
+    let mut ticket = Hash::labelled("sealrun/1/ticket", &[&job.0, &(index as u32).to_be_bytes()]).0;
+    *ticket.last_chunk_mut().expect("a digest is longer") = *READS_TREES;
+    JobId(ticket)
 }
