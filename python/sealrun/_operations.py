@@ -175,6 +175,7 @@ def batch(
     *,
     again: bool = False,
     resume: bool = False,
+    retry_failed: bool = False,
     timeout: Seconds | None = None,
 ) -> One[list[str]]:
     """Runs the specs as a sample sheet, and returns their IDs, in order, once all are over.
@@ -183,6 +184,8 @@ def batch(
     another machine. If the list has changed, or shares a spec without a key with another, it raises
     an `Error` with the code "bad_sheet". Then `resume` keeps the earlier jobs, and `again` runs
     every spec without a key anew. If any has `leave`, it returns when `submit_many` would.
+    `retry_failed` gives one new job to each spec whose newest has failed, or was interrupted or
+    cancelled, and to the steps that depend on it. It repeats no reagent.
     """
 
     def read(data: Any) -> list[str]:
@@ -192,7 +195,8 @@ def batch(
             raise error
         return _all_sent(data, "some jobs are not known to be over")
 
-    call = self._native.batch([_spec(s) for s in specs], again, resume, _duration(timeout))
+    rows = [_spec(s) for s in specs]
+    call = self._native.batch(rows, again, resume, retry_failed, _duration(timeout))
     return One(call, read)
 
 
@@ -255,7 +259,12 @@ def as_completed(
 
 
 def cancel(
-    self: BaseClient, job: Reference, *, leave: bool = False, timeout: Seconds | None = None
+    self: BaseClient,
+    job: Reference,
+    *,
+    leave: bool = False,
+    abandon: bool = False,
+    timeout: Seconds | None = None,
 ) -> One[Job]:
     """Cancels a job and returns its outcome, which says whether it had started or even finished.
 
@@ -263,12 +272,17 @@ def cancel(
     After `timeout`, raises `NotYetKnown`; the cancel is saved, and is sent when it can be.
     With `leave`, or for a job that was left, it is raised once the mirrors of a worker that is off
     have the cancel: see `Job.cancel_left`. That promises nothing until the worker has answered.
+    With `abandon`, a pool does not wait for a silent member. The job then ends as "interrupted",
+    and may still be running.
     """
 
     def read(data: Any) -> Job:
         found = _described(parse_job(data))
         return found if found.over else found.check()
 
+    if abandon:
+        call = self._native.cancel_many([_reference(job)], False, True, leave, _duration(timeout))
+        return One(call, lambda data: read(data[0]))
     return One(self._native.cancel(_reference(job), leave, _duration(timeout)), read)
 
 
@@ -277,12 +291,14 @@ def cancel_many(
     jobs: Iterable[Reference],
     *,
     queued: bool = False,
+    abandon: bool = False,
     leave: bool = False,
     timeout: Seconds | None = None,
 ) -> One[list[Job]]:
     """Cancels jobs at once on each worker, so that none starts in the place of another.
 
     Returns them in order. With `queued`, those that have started are spared, and may be "running".
+    `abandon` is as for `cancel`.
     Raises `NotYetKnown` as `cancel` does, with the IDs of those that have no answer.
     """
 
@@ -295,7 +311,8 @@ def cancel_many(
         return found
 
     references = _references(jobs, "cancel")
-    return One(self._native.cancel_many(references, queued, leave, _duration(timeout)), read)
+    call = self._native.cancel_many(references, queued, abandon, leave, _duration(timeout))
+    return One(call, read)
 
 
 def logs(

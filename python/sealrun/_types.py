@@ -226,6 +226,14 @@ class Load:
 
 
 @dataclass(frozen=True, slots=True)
+class SetAside:
+    """A pool's member that gets no jobs of a task, since it fails them and others do not."""
+
+    member: str
+    task: str
+
+
+@dataclass(frozen=True, slots=True)
 class Worker:
     """A pinned worker, as of its last answer."""
 
@@ -241,6 +249,8 @@ class Worker:
     tasks: list[Task]
     load: Load | None = None
     """If it is online."""
+    set_aside: list[SetAside] = field(default_factory=list)
+    """If it is a pool, and online."""
 
 
 @dataclass(frozen=True)
@@ -285,6 +295,7 @@ def parse_worker(data: dict[str, Any]) -> Worker:
     if load := data["load"]:
         amounts = {name: _parse_amount(load[name]) for name in ("used", "resources")}
         data["load"] = Load(**load | amounts)
+    data["set_aside"] = [SetAside(**each) for each in data["set_aside"]]
     return Worker(**data)
 
 

@@ -166,19 +166,23 @@ impl Client {
         specs: Vec<Spec>,
         again: bool,
         resume: bool,
+        retry_failed: bool,
         limit: Option<Duration>,
     ) -> PyResult<Call> {
         let specs =
             specs.into_iter().map(TryInto::try_into).collect::<PyResult<Vec<rust::Spec>>>()?;
         let rerun = match (again, resume) {
             (true, true) => return Err(PyValueError::new_err("say `again` or `resume`, not both")),
+            (true, _) if retry_failed => {
+                return Err(PyValueError::new_err("say `again` or `retry_failed`, not both"));
+            }
             (true, _) => Rerun::Again,
             (_, true) => Rerun::Resume,
             _ => Rerun::Unspecified,
         };
         self.call_for(limit, |client| async move {
             let leaves = specs.iter().any(|spec| spec.leave);
-            let (series, specs) = match sheet::begin(&client, specs, rerun).await? {
+            let (series, specs) = match sheet::begin(&client, specs, rerun, retry_failed).await? {
                 Ok(begun) => begun,
                 Err(why) => return Ok(json!(why)),
             };
@@ -220,10 +224,18 @@ impl Client {
         &self,
         jobs: Vec<String>,
         queued: bool,
+        abandon: bool,
         leave: bool,
         limit: Option<Duration>,
     ) -> PyResult<Call> {
-        let reach = if queued { rust::Reach::Queued } else { rust::Reach::Running };
+        let reach = match (queued, abandon) {
+            (true, true) => {
+                return Err(PyValueError::new_err("say `queued` or `abandon`, not both"));
+            }
+            (true, _) => rust::Reach::Queued,
+            (_, true) => rust::Reach::Abandon,
+            _ => rust::Reach::Running,
+        };
         self.call_for(limit, |client| async move {
             let ids = client.cancel_many(jobs, reach).await?;
             within(client.time_left(), client.all_cancelled(&ids, leave)).await?;

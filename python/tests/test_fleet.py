@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import json
+import signal
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import Cluster
+from conftest import TASKS, Cluster, Script
 
 import sealrun
 
@@ -45,3 +46,32 @@ def test_a_key_that_ran_on_one_worker_is_a_conflict_on_the_next(
             client.run("seq2", "reagent", params, key="fc1")
     assert (lost.value.job.state, lost.value.job.claimed_by) == ("conflict", "seq1")
     assert counter.read_text() == "started\n"
+
+
+def test_a_pool_abandons_a_job_on_a_frozen_member(
+    cluster: Cluster, home: Path, script: Script, tmp_path: Path
+) -> None:
+    cluster.cli("fleet", "init", "core", home=home)
+    with ExitStack() as stack:
+        for name in ("hub", "node"):
+            folder = tmp_path / name
+            ticket = cluster.cli("fleet", "enrol", name, home=home)
+            cluster.cli("worker", "init", "--dir", str(folder), "--fleet", ticket)
+            with (folder / "worker.toml").open("a") as settings:
+                settings.write(TASKS)
+            command = [cluster.binary, "worker", "run", "--dir", str(folder)]
+            worker = stack.enter_context(subprocess.Popen(command))
+            stack.callback(worker.kill)
+            cluster.cli("fleet", "status", "--wait", "60s", home=home)
+        cluster.cli("fleet", "pool", "cpu", "node", "--wait", "60s", home=home)
+        client = stack.enter_context(sealrun.Client(home))
+        job = client.submit(
+            "cpu", "script", script(f"until [ -e {tmp_path}/go ]; do sleep 1; done")
+        )
+        stack.callback((tmp_path / "go").touch)
+        assert client.worker("cpu").set_aside == []
+        while not script.starts:
+            assert not client.attach(job).over
+        worker.send_signal(signal.SIGSTOP)
+        ended = client.cancel(job, abandon=True, timeout=120)
+        assert (ended.state, ended.started) == ("interrupted", None)

@@ -34,3 +34,27 @@ def test_repair_refills_a_restored_home(home: Path, script: Script, tmp_path: Pa
     assert sealrun.repair(tmp_path / "backup") == sealrun.Repair(0, 1, [])
     with sealrun.Client(tmp_path / "backup") as client:
         assert [(it.job, it.state) for it in client.jobs()] == [(job.job, "succeeded")]
+
+
+def test_only_the_failed_rows_are_retried(
+    client: sealrun.Client, script: Script, tmp_path: Path
+) -> None:
+    broken = script(f"test -e {tmp_path}/mended")
+    specs = [Spec("lab", "script", broken, key) for key in ("A", None)]
+    specs.append(Spec("lab", "script", script("true")))
+    first = client.batch(specs)
+    second = client.batch(specs, retry_failed=True)
+    assert [client.attach(it).replaces for it in second] == [*first[:2], None]
+    assert client.batch(specs) == second
+    (tmp_path / "mended").touch()
+    for _ in range(2):
+        assert all(client.wait(it) for it in client.batch(specs, retry_failed=True))
+        assert script.starts == 7
+
+
+def test_only_a_pools_job_is_abandoned(client: sealrun.Client, script: Script) -> None:
+    job = client.submit("lab", "script", script("sleep 600"))
+    with pytest.raises(sealrun.Error, match="is no pool"):
+        client.cancel(job, abandon=True)
+    assert not client.attach(job).cancel_requested
+    assert client.cancel(job).state == "cancelled"

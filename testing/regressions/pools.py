@@ -51,3 +51,30 @@ def finish(rig, sheet, count):
     need([job.get("state") for job in jobs] == ["succeeded"] * count, f"the sheet gave {jobs}")
     need(sorted(rig.starts().values()) == [1] * count, f"starts: {dict(rig.starts())}")
     return jobs
+
+
+# Each member has its own tool, beside its run folder.
+TOOL = """[tasks.tool]
+command = ["sh", "-c", 'exec "$(echo "$SEALRUN_OUT" | sed "s/[.]jobs.*/.tool/")" "$1"', "sh", "{tag}"]
+params.tag = { type = "string" }
+"""
+
+
+def give_tool(rig, member, script):
+    (tool := rig.dir / f"{member}.tool").write_text(f'#!/bin/sh\necho "$1" >> {rig.counter}\n{script}\n')
+    tool.chmod(0o755)
+
+
+def plate(rig, count):
+    """Every other row has a key."""
+    rows = (f"cpu,tool,{f'S{row}' * (row % 2)},S{row}" for row in range(count))
+    return rig.sheet(["worker,task,key,tag", *rows])
+
+
+def batch(rig, sheet, *options, **more):
+    done = rig.cli("batch", sheet, *options, "--wait", "120s", ok=False, **more)
+    return sorted((json.loads(line) for line in done.stdout.splitlines()), key=lambda job: job["row"])
+
+
+def in_state(jobs, state):
+    return [job for job in jobs if job.get("state") == state]

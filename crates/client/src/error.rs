@@ -50,6 +50,8 @@ pub enum Error {
     BadFileUrl(String),
     #[error("nothing was sent to replace a job: {0}")]
     BadReplace(String),
+    #[error("{0} is no pool, and only a pool's jobs can be abandoned; cancel them without that")]
+    NoPool(String),
     #[error("it was not sent, since it cannot take files from {name}: {why}")]
     BadSource { name: String, why: String },
     #[error("the parameter {0} is given twice. Nothing was sent; give it once")]
@@ -221,7 +223,7 @@ impl Error {
             | Self::BadSource { .. }
             | Self::NoSourceKey(_)
             | Self::SourceCycle => "bad_source",
-            Self::GivenTwice(_) => "usage",
+            Self::GivenTwice(_) | Self::NoPool(_) => "usage",
             Self::TooManyFiles => "too_large",
             Self::BadReplace(_) => "bad_replace",
             Self::NoSuchJob(_) => "no_such_job",

@@ -77,7 +77,7 @@ pub struct Job {
     pub claimed_by: Option<String>,
     /// For a key that never starts here: another worker that this home gave it to, where it may have.
     pub other_worker: Option<String>,
-    /// The job whose key it asked for.
+    /// The job whose key it asked for, or whose row it retries.
     pub replaces: Option<JobId>,
     /// The job that has its key now, or may yet take it, as far as this home knows.
     pub replaced_by: Option<JobId>,
@@ -235,7 +235,7 @@ impl Job {
             sources: content.map(|body| Input::all(body, entry)).unwrap_or_default(),
             is_missing: entry.hint == Some(Hint::Missing),
             was_accepted: entry.receipt.is_some() && !entry.is_receipt_new,
-            replaces: entry.replaces(),
+            replaces: entry.request.as_ref().and_then(|it| it.0.retried()),
             cancel_requested: entry.cancel,
             is_withdrawn: entry.is_withdrawn(),
             cancel_left: entry.is_cancel_left() && entry.is_open(),

@@ -43,6 +43,7 @@ pub use job::{Input, Job, JobState, Renamed, Time, Upload};
 pub use proof::Proof;
 pub use sealrun_archive::{Glob, Saved};
 pub use sealrun_link::LinkConfig;
+pub use sealrun_protocol::pool::SetAside;
 pub use sealrun_protocol::{
     Amount, Reader, cancel_set::Reach, history::Filter, job::Priority, message::Load,
 };

@@ -49,6 +49,9 @@ pub enum Reach {
     #[n(1)]
     #[default]
     Running,
+    /// As that, and a pool does not wait for a silent member. Only a pool is sent this.
+    #[n(2)]
+    Abandon,
 }
 
 impl Part {

@@ -341,6 +341,9 @@ pub struct Card {
     /// Its mirrors keep a list of reagents' keys, and this user may run none of those tasks.
     #[n(15)]
     pub hides_keys: Option<bool>,
+    /// If it is a pool.
+    #[n(20)]
+    pub pool: Option<Box<crate::pool::PoolCard>>,
 }
 
 /// How busy a worker or a pool is, with everybody's jobs.

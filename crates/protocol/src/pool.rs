@@ -11,6 +11,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 /// How much of its ID a child shares with its job. So either finds the other without an index.
 const SHARED_BYTES: usize = 20;
+/// A member starts a child only this soon after an offer of its own, at which the pool still wanted it.
+/// The pool abandons a child only once its member has been silent for as long.
+pub const CHILD_LEASE_MS: u64 = 10_000;
 
 /// One try at running a pool's job on one member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -83,6 +86,9 @@ pub enum Order {
     /// Asks for a [`Report::Unused`], and says whether the child's job has a key.
     #[n(8)]
     Vouch(#[n(0)] Child, #[n(1)] bool),
+    /// The pool still wants these of the [`Offer::lapsing`] children in the offer with this time.
+    #[n(9)]
+    Keep(#[n(0)] Vec<JobId>, #[n(1)] u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -117,6 +123,9 @@ pub struct Work {
     /// The digest of the task. A member that has another by the child's start hands it back.
     #[n(3)]
     pub definition: Hash,
+    /// The member's time in its last offer, from which the child's lease runs.
+    #[n(9)]
+    pub offered_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -169,6 +178,26 @@ pub struct Offer {
     /// Some of this pool's children that wait for room on that disk, and how much each needs.
     #[n(10)]
     pub cramped: Vec<(JobId, u64)>,
+    /// Some of its unfinished children that it has not lately called wanted.
+    #[n(11)]
+    pub lapsing: Vec<Child>,
+}
+
+/// What a pool's card says beyond a worker's.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PoolCard {
+    /// The first few, for this user's tasks.
+    #[n(0)]
+    pub set_aside: Vec<SetAside>,
+}
+
+/// A member that gets no jobs of a task, since it fails them and others do not.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, serde::Serialize)]
+pub struct SetAside {
+    #[n(0)]
+    pub member: String,
+    #[n(1)]
+    pub task: String,
 }
 
 /// What a pool knows of a member's task.

@@ -48,6 +48,31 @@ pub enum Rule {
     /// that did so.
     #[n(3)]
     After(#[n(0)] Option<JobId>),
+    /// It is to follow this job, which ended with no success. A later job of this sheet answers for it,
+    /// or else any sheet's retry of that one.
+    #[n(4)]
+    Retry(#[n(0)] JobId),
+}
+
+impl Rule {
+    /// The job that a rerun names.
+    pub fn follows(self) -> Option<JobId> {
+        match self {
+            Self::After(job) => job,
+            Self::Retry(job) => Some(job),
+            Self::First | Self::Resume | Self::Own => None,
+        }
+    }
+}
+
+impl crate::job::Request {
+    /// The job in whose place it is to run, with a key or as a row without one.
+    pub fn retried(&self) -> Option<JobId> {
+        match self.row.as_deref() {
+            Some(&Row { rule: Rule::Retry(job), .. }) => Some(job),
+            _ => self.replaced(),
+        }
+    }
 }
 
 /// What a worker remembers of a row.
@@ -59,7 +84,7 @@ pub struct Past {
     /// The newest of this sheet.
     #[n(1)]
     pub own: Option<JobId>,
-    /// That one was made under [`Rule::After`].
+    /// That one was made under [`Rule::After`] or [`Rule::Retry`].
     #[n(2)]
     pub is_rerun: bool,
     /// How many jobs it has had before the newest, in any sheet.

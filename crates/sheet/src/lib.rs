@@ -23,7 +23,7 @@ pub use check::{Catalogue, Checked, Known, check, find_task};
 pub use columns::Columns;
 use columns::{Cell, Line};
 use header::{Table, Wanted};
-pub use series::{Attempt, Rerun, SentRows, Series, row_names};
+pub use series::{Attempt, Failures, Rerun, SentRows, Series, row_names};
 
 /// A file that shows no header this early is refused without reading on.
 const HEAD_BYTES: u64 = 1 << 20;

@@ -30,22 +30,30 @@ pub struct Cancel {
     /// Cancel only what has not started
     #[arg(long)]
     queued: bool,
+    /// Do not wait for a pool's silent member. Its jobs end as interrupted, and may still be running
+    #[arg(long, conflicts_with = "queued")]
+    abandon: bool,
     /// If the worker is off, return once its mirrors have the cancel, as for a job that was left
     #[arg(long)]
     leave: bool,
 }
 
-pub fn reach(queued: bool) -> Reach {
-    if queued { Reach::Queued } else { Reach::Running }
+pub fn reach(queued: bool, abandon: bool) -> Reach {
+    match (queued, abandon) {
+        (true, _) => Reach::Queued,
+        (_, true) => Reach::Abandon,
+        _ => Reach::Running,
+    }
 }
 
 pub async fn cancel(client: &Client, args: Cancel, format: Format) -> Result<ExitCode> {
-    let Cancel { set, limit, queued, leave } = args;
-    if let ([job], false) = (&set.jobs[..], queued) {
+    let Cancel { set, limit, queued, abandon, leave } = args;
+    let reach = reach(queued, abandon);
+    if let ([job], Reach::Running) = (&set.jobs[..], reach) {
         return jobs::cancel(client, Reference { job: job.clone() }, (limit, leave), format).await;
     }
     let start = limit.start_later(client);
-    let ids = client.cancel_many(set.jobs, reach(queued)).await.context("no job was cancelled")?;
+    let ids = client.cancel_many(set.jobs, reach).await.context("no job was cancelled")?;
     let jobs = cancelled(client, &ids, leave, &start()?).await?;
     for job in &jobs {
         if format.tell(job, describe::verdict(job))? {

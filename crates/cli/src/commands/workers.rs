@@ -60,9 +60,12 @@ pub async fn list(client: &Client, format: Format) -> Result<()> {
                 .into_owned(),
         )
     });
+    let aside = workers.iter().flat_map(|pool| {
+        pool.set_aside.iter().map(|it| describe_set_aside(&pool.name, &it.member, &it.task))
+    });
     format.print(&workers, || {
         let table = text::table([heading].into_iter().chain(rows));
-        Vec::from_iter([table].into_iter().chain(reasons)).join("\n")
+        Vec::from_iter([table].into_iter().chain(reasons).chain(aside)).join("\n")
     })
 }
 
@@ -112,6 +115,13 @@ pub fn not_allowed(client: &Client, worker: Address) -> String {
 
 pub fn describe_tasks(tasks: &[TaskInfo]) -> String {
     tasks.iter().map(describe_task).collect::<Vec<_>>().join("\n\n")
+}
+
+pub fn describe_set_aside(pool: &str, member: &str, task: &str) -> String {
+    let line = format!(
+        "{pool} has set {member} aside for {task}, which keeps failing there and not elsewhere"
+    );
+    text::line(&line).into_owned()
 }
 
 fn describe_load(Load { running, queued, slots, used, resources }: Load) -> String {

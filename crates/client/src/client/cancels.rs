@@ -88,7 +88,7 @@ impl Client {
         Ok(())
     }
 
-    /// Returns false if they are not to be left.
+    /// Returns false if their outcomes are still to be awaited.
     async fn leave_cancels(&self, ids: &[JobId], leave: bool) -> Result<bool> {
         let asked = ids.to_vec();
         let cancelled = self.with_jobs(ids.to_vec(), move |state| {
@@ -100,14 +100,19 @@ impl Client {
             }
             jobs.retain(|(_, entry)| entry.is_open());
             let was_left = jobs.iter().any(|(_, entry)| entry.left);
-            (was_left, Vec::from_iter(jobs.into_iter().filter(|it| it.1.cancel).map(|it| it.0)))
+            let abandons = jobs.iter().any(|(_, entry)| entry.is_abandoned());
+            (
+                was_left,
+                abandons,
+                Vec::from_iter(jobs.into_iter().filter(|it| it.1.cancel).map(|it| it.0)),
+            )
         });
-        let (was_left, jobs) = cancelled.await?;
+        let (was_left, abandons, jobs) = cancelled.await?;
         if leave || was_left {
             let mut left = self.leave_many(&jobs).await?;
             while left.next().await.transpose()?.is_some() {}
         }
-        Ok(leave || was_left)
+        Ok(leave || was_left && !abandons)
     }
 
     async fn cancel_targets(&self, targets: Vec<Target>, reach: Reach) -> Result<Vec<JobId>> {
@@ -126,6 +131,11 @@ impl Client {
                 self.freshen(worker, &[]).await?;
                 self.refuse_old(worker, what)?;
             }
+            if reach == Reach::Abandon && !self.is_pool(worker) {
+                self.freshen(worker, &[]).await?;
+                let name = self.state().core.book().name_of(worker);
+                self.is_pool(worker).then_some(()).ok_or(Error::NoPool(name))?;
+            }
         }
         let ask = |(target, is_in_doubt)| async move {
             match target {
@@ -139,6 +149,15 @@ impl Client {
             stream::iter(narrowed).map(ask).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         self.link();
         self.transact(move |transaction| transaction.cancel_set(targets, reach)).await
+    }
+
+    fn is_pool(&self, worker: Address) -> bool {
+        self.state()
+            .core
+            .book()
+            .worker(worker)
+            .and_then(|it| it.card.as_ref()?.pool.as_ref())
+            .is_some()
     }
 
     async fn own_job(&self, reference: &str) -> Result<JobId> {

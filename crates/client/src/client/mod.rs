@@ -20,6 +20,7 @@ mod refill;
 mod replacement;
 mod results;
 mod retention;
+mod retries;
 mod rows;
 mod sharing;
 mod sources;

@@ -182,7 +182,7 @@ impl Client {
     }
 
     /// What the home has saved may be out of date, and then the worker answers with a conflict.
-    async fn holder_of(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
+    pub(super) async fn holder_of(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
         match self.ask_briefly_for_key(worker, key).await {
             Some(WorkerMessage::Found(_, job)) => Ok(job),
             Some(_) => Ok(None),

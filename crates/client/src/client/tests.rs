@@ -53,6 +53,7 @@ impl Offline {
             knows_trees: None,
             list_key: None,
             hides_keys: None,
+            pool: None,
         };
         let (address, this) = (keys.address(), Self { dir, _unused_port: socket });
         let name = Record::Name("lab".into(), Some(address));

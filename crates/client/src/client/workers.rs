@@ -34,6 +34,8 @@ pub struct Worker {
     pub waiting: Option<String>,
     /// If it is online.
     pub load: Option<crate::Load>,
+    /// If it is a pool, and online.
+    pub set_aside: Vec<crate::SetAside>,
     pub last_seen: Option<Time>,
     /// How far its clock is ahead of this machine's.
     pub clock_offset_ms: Option<i64>,
@@ -376,6 +378,7 @@ impl Client {
             online,
             waiting: state.core.waiting(address).filter(|_| online).map(Into::into),
             load: state.core.load(address).filter(|_| online),
+            set_aside: if online { state.core.set_aside(address).into() } else { Vec::new() },
             last_seen: card.and(pinned).map(|pinned| Time(pinned.seen_ms)),
             clock_offset_ms: pinned.and_then(|pinned| pinned.clock_offset_ms()),
             tasks: pinned.map(|pinned| pinned.tasks.clone()).unwrap_or_default(),

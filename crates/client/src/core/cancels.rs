@@ -34,8 +34,9 @@ pub(super) struct CancelSet {
 }
 
 impl Cancels {
+    /// Of the job's own cancel. Only its set can abandon it.
     pub fn reach(self) -> Option<Reach> {
-        self.alone.then_some(Reach::Running).or(self.in_set)
+        self.alone.then_some(Reach::Running).or(self.in_set.min(Some(Reach::Running)))
     }
 
     /// A job is cancelled by whatever cancels its alias.
@@ -46,7 +47,7 @@ impl Cancels {
     pub fn facts(self) -> impl Iterator<Item = Fact> {
         let left = self.left.map(|reach| match reach {
             Reach::Queued => Fact::QueuedCancelLeft,
-            Reach::Running => Fact::CancelLeft,
+            Reach::Running | Reach::Abandon => Fact::CancelLeft,
         });
         [self.alone.then_some(Fact::Cancel), self.in_set.map(Fact::CancelInSet), left]
             .into_iter()
@@ -58,6 +59,10 @@ impl Entry {
     /// Whether its only cancel is for queued jobs, and has come too late.
     pub fn is_spared(&self) -> bool {
         self.running && self.cancels.reach() == Some(Reach::Queued)
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.cancels.in_set == Some(Reach::Abandon)
     }
 
     /// Call it after any change of [`Self::cancels`] or [`Self::running`].

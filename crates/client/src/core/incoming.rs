@@ -203,6 +203,7 @@ impl Core {
         peer.card = Some((now.tick, newest.max(number)));
         // They are true only for the moment, so they are not saved.
         (peer.waiting, peer.load) = (card.waiting.take(), card.load.take());
+        peer.set_aside = card.pool.iter_mut().flat_map(|it| it.set_aside.drain(..)).collect();
         if card.wants_keys && !std::mem::replace(&mut peer.introduced, true) {
             peer.extras.push(ClientMessage::Introduce(self.identity.public().clone()));
         }

@@ -330,6 +330,10 @@ impl Core {
         self.peers.get(&worker)?.load.as_deref().copied()
     }
 
+    pub fn set_aside(&self, pool: Address) -> &[crate::SetAside] {
+        self.peers.get(&pool).map_or(&[], |it| &it.set_aside)
+    }
+
     /// Drops from memory the jobs that are neither followed nor wanted by `keep`.
     pub fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
         let followed = self.book.jobs().into_iter().map(|(job, _)| job).filter(|job| {

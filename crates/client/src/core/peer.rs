@@ -66,6 +66,7 @@ pub(super) struct Peer {
     /// What its newest card said that its jobs are waiting for.
     pub waiting: Option<String>,
     pub load: Option<Box<crate::Load>>,
+    pub set_aside: Vec<crate::SetAside>,
     pub introduced: bool,
     pub queries: BTreeMap<QueryId, Query>,
     /// For each tracked ticket, the job that is being borrowed.
@@ -158,6 +159,7 @@ impl Peer {
             is_asked: false,
             waiting: None,
             load: None,
+            set_aside: Vec::new(),
             introduced: false,
             queries: BTreeMap::new(),
             permits: BTreeMap::new(),

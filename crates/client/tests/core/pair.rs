@@ -240,6 +240,7 @@ impl Pair {
                     knows_trees: None,
                     list_key: None,
                     hides_keys: None,
+                    pool: None,
                 };
                 return vec![WorkerMessage::Card(*number, card)];
             }

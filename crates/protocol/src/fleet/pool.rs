@@ -67,11 +67,32 @@ impl Edit {
             Some(pool) => pool.clone(),
             None => self.make_pool(name, host)?,
         };
-        let mut members = members.to_vec();
+        self.put_members(pool, members.to_vec());
+        Ok(())
+    }
+
+    /// Keeps the pool's other members. Repeating it changes nothing.
+    pub fn change_pool(
+        &mut self,
+        name: &str,
+        add: &[String],
+        remove: &[String],
+    ) -> Result<(), EditError> {
+        let pool = self.roster.pool_named(name).filter(|it| it.is_coordinator.is_none());
+        let pool = pool.cloned().ok_or_else(|| EditError::Unknown("pool", name.into()))?;
+        // A member may have left the fleet, but any other name is a slip.
+        let strangers = remove.iter().filter(|it| self.named(Kind::Worker, it).next().is_none());
+        add.iter().chain(strangers).try_for_each(|member| self.check_machine(member))?;
+        let members = pool.members.iter().chain(add).filter(|it| !remove.contains(it));
+        let members = members.cloned().collect();
+        self.put_members(pool, members);
+        Ok(())
+    }
+
+    fn put_members(&mut self, pool: Pool, mut members: Vec<String>) {
         members.sort_unstable();
         members.dedup();
         self.put_pool(Pool { members, ..pool });
-        Ok(())
     }
 
     pub(super) fn put_pool(&mut self, pool: Pool) {

@@ -1,11 +1,11 @@
 //! Gathers what a client and its workers know, for a [`Series`] to begin.
 
 use anyhow::Result;
-use sealrun_client::{Client, Spec};
+use sealrun_client::{Client, Replace, Spec};
 use sealrun_protocol::{Hash, Now, Rng, RowName, codec};
 use sealrun_storage::folder::{Folder, RealFolder};
 
-use super::{Attempt, Series};
+use super::{Attempt, Failures, Series};
 use crate::Job;
 
 impl Series {
@@ -13,6 +13,9 @@ impl Series {
     pub async fn begin(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
         let home = &*RealFolder::at(client.home().dir());
         Self::gather(client, home, &mut attempt).await?;
+        if attempt.failures.is_some() {
+            attempt.failures = Some(Failures::find(client, &attempt).await?);
+        }
         let mut rng = Rng::system();
         let series = Self::join(home, &attempt, &mut rng)?;
         let name = Some(name_of_run(attempt.jobs, &series.intents));
@@ -37,6 +40,9 @@ impl Series {
                 rows.extend(names.map(|names| (index, job.address, names)));
             }
             attempt.pasts = client.ask_about_rows(rows.into_iter()).await;
+            if attempt.failures.is_some() {
+                attempt.prepare_retries(home)?;
+            }
             let intents = Self::to_look_up(home, attempt)?;
             attempt.book = client.row_book(intents, attempt.past_jobs()).await?;
         }
@@ -46,8 +52,13 @@ impl Series {
 
     /// Makes a spec that of the row with this index.
     pub fn mark(&self, index: usize, spec: Spec) -> Spec {
-        let sheet = if spec.replace.is_some() { self.name_of_replacements } else { self.name };
-        Spec { intent: self.intents[index].map(|it| it.0), row: self.rows[index], sheet, ..spec }
+        let old = self.retried.get(&index);
+        let named = old.filter(|_| spec.key.is_some()).map(|it| Replace::Job(it.to_string()));
+        let replace = named.or(spec.replace);
+        let is_new = old.is_some() || replace.is_some();
+        let sheet = if is_new { self.name_of_replacements } else { self.name };
+        let (intent, row) = (self.intents[index].map(|it| it.0), self.rows[index]);
+        Spec { intent, row, sheet, replace, ..spec }
     }
 }
 

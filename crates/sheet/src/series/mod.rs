@@ -9,6 +9,7 @@
 
 mod begin;
 mod choice;
+mod retries;
 mod runs;
 mod sent;
 mod upgrade;
@@ -18,12 +19,13 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use sealrun_client::{PastRow, Work, core::RowBook};
-use sealrun_protocol::row::{Names, Past, Row};
+use sealrun_protocol::row::{Names, Past, Row, Rule};
 use sealrun_protocol::{Hash, JobId, Rng, RowName};
 use sealrun_storage::folder::Folder;
 
 use crate::Job;
 use choice::{Overlap, Rows};
+pub use retries::Failures;
 use runs::{File, IMPORTED, Ran, Run, Runs};
 pub use sent::SentRows;
 use upgrade::Traces;
@@ -56,6 +58,10 @@ pub struct Attempt<'a> {
     pub pasts: HashMap<usize, Past>,
     /// The client's word on the intents [to look up](Series::to_look_up), and on the jobs of those pasts.
     pub book: RowBook,
+    /// For `--retry-failed`. [`Series::begin`] finds them.
+    pub failures: Option<Failures>,
+    /// See [`Attempt::prepare_retries`].
+    resumed: Vec<Option<Hash>>,
 }
 
 #[derive(Default)]
@@ -68,6 +74,8 @@ pub struct Series {
     pub kept: usize,
     /// After [`Series::find`], the workers' jobs for rows that have no intent, by the row's index.
     pub foreign: HashMap<usize, JobId>,
+    /// The jobs in whose place rows get new ones, by the row's index.
+    pub retried: HashMap<usize, JobId>,
     /// For [`sealrun_client::Spec::sheet`]. Replacements are often meant for a mended task.
     name: Option<RowName>,
     name_of_replacements: Option<RowName>,
@@ -78,8 +86,9 @@ pub struct Series {
 impl<'a> Attempt<'a> {
     /// Of which neither the client nor a worker has said anything yet.
     pub fn new(jobs: &'a [Job], works: &'a [Option<Work>], rerun: Rerun) -> Self {
-        let (path, wall_ms, pasts, book) = Default::default();
-        Self { jobs, works, path, wall_ms, rerun, names: row_names(jobs, works), pasts, book }
+        let (path, wall_ms, pasts, book, failures, resumed) = Default::default();
+        let names = row_names(jobs, works);
+        Self { jobs, works, path, wall_ms, rerun, names, pasts, book, failures, resumed }
     }
 
     fn sheet(&self) -> Option<RowName> {
@@ -129,14 +138,16 @@ impl Series {
         earlier.sort_by_key(Overlap::order);
         let several = rows.rivals(&earlier).into_values().filter(|jobs| jobs.len() > 1);
         let recent = workers::recent(&earlier, attempt.jobs.len()).into_iter().flatten();
-        Ok(several.flat_map(|jobs| jobs.into_keys()).chain(recent).collect())
+        let resumed = attempt.resumed.iter().flatten().copied();
+        Ok(several.flat_map(|jobs| jobs.into_keys()).chain(recent).chain(resumed).collect())
     }
 
     /// The run is on disk before any of its jobs can be.
     pub fn join(home: &dyn Folder, attempt: &Attempt, rng: &mut Rng) -> Result<Self> {
+        let mut retried = attempt.failures.as_ref().map(|it| it.keyed.clone()).unwrap_or_default();
         if attempt.works.iter().all(Option::is_none) {
             let (intents, rows) = (vec![None; attempt.jobs.len()], vec![None; attempt.jobs.len()]);
-            return Ok(Self { intents, rows, ..Self::default() });
+            return Ok(Self { intents, rows, retried, ..Self::default() });
         }
         let (store, rows) = (Runs::of(home), Rows::of(attempt));
         let _lock = store.lock()?;
@@ -176,17 +187,27 @@ impl Series {
         standings.check(attempt, &earlier, &kept)?;
         standings.check_replicates(attempt, &rows, &kept)?;
         let outdated = standings.outdated().filter_map(|row| Some(kept[row].take()?.intent));
-        let outdated = HashSet::<_>::from_iter(outdated);
+        let mut outdated = HashSet::<_>::from_iter(outdated);
         // Another plate's job gives way to one that the worker has for this very sheet.
         let versions = earlier.iter().filter(|it| rows.is_nested(it)).flat_map(|it| &it.run.rows);
         let versions = HashSet::<_>::from_iter(versions.map(|ran| ran.intent));
         for (row, ran) in kept.iter_mut().enumerate() {
             ran.take_if(|ran| standings.has_run(row) && !versions.contains(&ran.intent));
         }
+        let mut has_retries = false;
+        for (row, ran) in kept.iter_mut().enumerate() {
+            if let Some(job) = standings.failure(row, *ran, attempt) {
+                retried.insert(row, job);
+                outdated.extend(ran.take().map(|it| it.intent));
+                has_retries = true;
+            }
+        }
         let ran = |(index, work): (usize, &Option<Work>)| {
             let work = work.as_ref()?;
+            let retry = retried.get(&index).zip(attempt.names[index]);
+            let retry = retry.map(|(&job, names)| Row { names, rule: Rule::Retry(job) });
             let ran = kept[index].cloned().unwrap_or_else(|| Ran {
-                rerun: standings.rerun(index, attempt),
+                rerun: retry.or_else(|| standings.rerun(index, attempt)),
                 ..Ran::new(Hash(rng.bytes()), work)
             });
             Some(ran.spelt(work, Some(attempt.jobs[index].cells)))
@@ -219,7 +240,10 @@ impl Series {
             revived: choice::replaced(&earlier).intersection(&own).map(|it| **it).collect(),
             is_open: is_again || is_open,
             is_first: Some(
-                !is_again && outdated.is_empty() && earlier.iter().all(Overlap::is_first),
+                !is_again
+                    && !has_retries
+                    && outdated.is_empty()
+                    && earlier.iter().all(Overlap::is_first),
             ),
             sheet: attempt.sheet(),
         };
@@ -232,7 +256,14 @@ impl Series {
         }
         let has_run = |&row: &usize| kept[row].is_some() || !is_again && standings.has_run(row);
         let kept = (0..kept.len()).filter(has_run).count();
-        Ok(Self { intents, rows: told, kept, open: Some((store, open)), ..Self::default() })
+        Ok(Self {
+            intents,
+            rows: told,
+            kept,
+            retried,
+            open: Some((store, open)),
+            ..Self::default()
+        })
     }
 
     /// The jobs that a resume would keep. It records no run, so a row that has had none has no intent.

@@ -73,10 +73,7 @@ impl Standings {
     pub fn of(Attempt { jobs, pasts, book, .. }: &Attempt, earlier: &[Overlap]) -> Self {
         let recorded = || earlier.iter().flat_map(|it| &it.run.rows).filter(|_| !pasts.is_empty());
         let intents = HashSet::<_>::from_iter(recorded().map(|ran| ran.intent));
-        let followed = recorded().filter_map(|ran| match ran.rerun?.rule {
-            Rule::After(job) => job,
-            _ => None,
-        });
+        let followed = recorded().filter_map(|ran| ran.rerun?.rule.follows());
         let known = HashSet::<_>::from_iter(book.jobs.values().map(|it| it.job).chain(followed));
         let is_foreign = |job: JobId| {
             !known.contains(&job) && book.intents.get(&job).is_none_or(|it| !intents.contains(it))
@@ -194,6 +191,23 @@ impl Standings {
             _ => it.is_outdated().then_some(Rule::Own)?,
         };
         Some(Row { names: attempt.names[row]?, rule })
+    }
+
+    /// The job that the row would be given, if that is to be retried. `ran` is what the home keeps for it.
+    pub fn failure(&self, row: usize, ran: Option<&Ran>, attempt: &Attempt) -> Option<JobId> {
+        let (failures, work, it) = (attempt.failures.as_ref()?, attempt.works[row]?, &self.0[row]);
+        let at_home = ran.and_then(|ran| attempt.book.jobs.get(&ran.intent));
+        let is_rerun = ran.and_then(|ran| ran.rerun).is_some_and(|it| it.rule != Rule::Own);
+        // A rerun that has yet to be accepted is the row's newest job.
+        if at_home.map_or(is_rerun, |it| it.is_pending) {
+            return None;
+        }
+        let resumes = attempt.rerun == Rerun::Resume && it.is_newest_foreign;
+        let on_worker = it.past.and_then(|past| past.own.or(resumes.then_some(past.newest)));
+        // A step gets a job under another intent whenever a source is replaced.
+        let is_step = work.loosely().is_some();
+        let later = on_worker.filter(|job| is_step && it.past.is_some_and(|it| it.newest == *job));
+        later.or(at_home.map(|it| it.job)).or(on_worker).filter(|it| failures.keyless.contains(it))
     }
 
     /// For the row's request, if it needs one.

@@ -159,6 +159,7 @@ impl<D: Disk> Worker<D> {
             hides_keys: (grant.is_some() && list_key.is_none() && !self.has_had_no_reagents())
                 .then_some(true),
             takes_replacements: Some(true),
+            pool: self.pool_card(caller.user).map(Box::new),
         }
     }
 

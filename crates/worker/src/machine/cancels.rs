@@ -99,6 +99,9 @@ impl<D: Disk> Worker<D> {
             // A task that has ended keeps its output.
             if self.scheduler.get_mut(&job).is_some_and(|it| it.outcome_mut().is_none()) {
                 self.with_reach(reach, |worker| worker.cancel_for(user, job))?;
+                if reach == Reach::Abandon {
+                    self.abandon(job);
+                }
             }
         }
         let mut records = answered.into_iter().map(cancel_sets::Record::Answered);

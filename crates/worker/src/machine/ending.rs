@@ -195,6 +195,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn end(&mut self, job: JobId, outcome: Outcome) -> Result {
         self.pause_if_interrupted(job, &outcome)?;
         self.forget_sources(job);
+        self.parents.leases.remove(&job);
         self.executor.note_end(&job, self.scheduler[&job].sheet);
         let active = self.scheduler.remove(job);
         let (mut outcome, gap) = match outcome.started {

@@ -148,6 +148,7 @@ impl<D: Disk> Worker<D> {
             Some(child) => child.as_own(request, accepted.head.grant),
             None => request,
         };
+        accepted.child.iter().for_each(|child| self.parents.leases.add(job, **child, 0));
         let epoch = self.journal.history_of(request.epoch);
         let same_epoch = epoch == self.journal.history();
         // A child's inputs are pinned by its pool.

@@ -5,14 +5,14 @@ use super::{
     sessions::Caller,
 };
 use crate::state::{
-    Job,
+    Job, Phase,
     ledger::NameId,
     record::{Grant, Record},
     rows::{Ids, Place, RowJob},
 };
 use sealrun_protocol::{
     JobId, RowName,
-    job::{Request, Verdict},
+    job::{Request, State, Verdict},
     message::WorkerMessage,
     row::{MAX_ASKED, Names, Past, Rule},
 };
@@ -22,6 +22,7 @@ const OTHER_SHEET: &str = "this row has been run in another sheet, or in another
     one; run the sheet again, which says how to choose";
 const OTHER_RERUN: &str = "another --again has given this row its new job; run the sheet without \
     --again to get that";
+const NO_FAILURE: &str = "only a job that has ended with no success is retried";
 
 impl<D: Disk> Worker<D> {
     /// The alias or conflict that an earlier job of its row makes of a request.
@@ -41,11 +42,19 @@ impl<D: Disk> Worker<D> {
         };
         let (own, meant) = (earlier(Some(ids.own))?, earlier(Some(ids.meant))?);
         let (given, rerun) = (earlier(Some(ids.given))?, earlier(ids.step)?);
+        let retry = earlier(ids.retry)?;
         // Unless the task has changed, `meant` numbers replicates better: it sees through spellings.
         let given = given.filter(|it| it.contents[1] != contents[1]);
         let conflict = |with: &RowJob, why: &str| Verdict::Conflict(with.job, Some(why.into()));
         let answering = match row.rule {
             Rule::After(_) => return Ok(rerun.map(|it| conflict(&it, OTHER_RERUN))),
+            Rule::Retry(old) if !self.may_retry(old, grant)? => {
+                return Ok(Some(Verdict::Conflict(old, Some(NO_FAILURE.into()))));
+            }
+            Rule::Retry(old) => {
+                let number = self.state.rows.place_of(old).map(|it| it.number);
+                own.filter(|it| Some(it.number) > number).or(retry)
+            }
             Rule::Own => own,
             Rule::Resume => own.or(meant).or(given),
             Rule::First => match given.iter().chain(&meant).max_by_key(|it| it.number) {
@@ -118,6 +127,19 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.record(Record::Row(row.into()))
+    }
+
+    /// Its user holds the outcome of a job that this worker has forgotten.
+    fn may_retry(&mut self, job: JobId, grant: &Grant) -> Result<bool> {
+        let summary = match self.state.job_of(grant.address, &job) {
+            Some(known) if known.phase != Phase::Ended => return Ok(false),
+            Some(known) => Some(self.ending(job, known)?.summary),
+            None => {
+                let row = self.row_job(self.state.rows.place_of(job))?;
+                row.filter(|it| it.user == NameId::new(&grant.name)).and_then(|it| it.summary)
+            }
+        };
+        Ok(summary.is_none_or(|it| it.state != State::Succeeded && it.unknown != Some(true)))
     }
 
     fn past(&mut self, ids: Ids) -> Result<Option<Past>> {

@@ -183,7 +183,7 @@ impl<D: Disk> Worker<D> {
         if let Some(why) = self.key_clash(job)?.or(self.veto(job)?).or_else(|| self.child_veto(job))
         {
             return self.end(job, unstarted(State::Failed, &why));
-        } else if self.is_outdated_child(job) {
+        } else if self.is_outdated_child(job) || self.is_lapsed_child(job) {
             return self.end(job, unstarted(State::Cancelled, super::children::HANDED_BACK));
         }
         let pinned = self.pinned_task(job);
@@ -244,6 +244,8 @@ impl<D: Disk> Worker<D> {
         }
         if let Some(why) = self.veto(job)? {
             self.end(job, unstarted(State::Failed, &why))?;
+        } else if self.is_lapsed_child(job) {
+            self.end(job, unstarted(State::Cancelled, super::children::HANDED_BACK))?;
         } else if let Stage::Starting(start) = self.set_stage(job, Stage::Launched) {
             let permit = start.permit(&self.journal);
             self.execute(permit)?;

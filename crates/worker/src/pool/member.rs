@@ -6,7 +6,7 @@ use sealrun_protocol::{
     Amount, Epoch, Hash, JobId, backoff, codec, compat,
     job::{Priority, Statement, Verdict},
     message::{ClientMessage, Progress, WorkerMessage},
-    pool::{Child, Definition, Offer, Order, Poll},
+    pool::{CHILD_LEASE_MS, Child, Definition, Offer, Order, Poll},
     signed::Signed,
 };
 use std::{
@@ -68,6 +68,7 @@ pub struct Held {
     pub task: String,
     pub priority: Priority,
     pub has_key: bool,
+    is_retry: bool,
     pub pin: Option<Hash>,
     pub disk: u64,
     pub stage: Stage,
@@ -89,6 +90,8 @@ pub enum Stage {
 pub enum Recall {
     HandBack,
     Cancel,
+    /// A cancel that does not wait for a silent member.
+    Abandon,
 }
 
 impl Member {
@@ -236,7 +239,7 @@ impl Member {
         if self.held.len() < self.slots(tick) {
             self.moved_at = tick;
         }
-        let Job { user, task, priority, has_key, pin, disk, .. } = job;
+        let Job { user, task, priority, has_key, is_retry, pin, disk, .. } = job;
         let (id, stage, user, task) = (child.id(), Stage::Unsent, user.into(), task.to_owned());
         *self.held_by_task.entry(task.clone()).or_default() += 1;
         self.needs.get(&task).into_iter().for_each(|&size| self.ledger.add(size));
@@ -249,6 +252,7 @@ impl Member {
                 task,
                 priority,
                 has_key,
+                is_retry,
                 pin,
                 disk,
                 stage,
@@ -299,6 +303,22 @@ impl Member {
         self.is_absent = true;
     }
 
+    /// Tells it which of the offer's children are still wanted. Returns those that it should not have.
+    pub fn renew_leases(&mut self, offer: &Offer) -> Vec<Child> {
+        let (mut wanted, mut strays) = (Vec::new(), Vec::new());
+        for child in &offer.lapsing {
+            let id = child.id();
+            match self.held.get(&id) {
+                Some(held) => wanted.extend((held.recall < Some(Recall::Cancel)).then_some(id)),
+                None => strays.push(*child),
+            }
+        }
+        if !wanted.is_empty() {
+            self.order(Order::Keep(wanted, offer.time_ms));
+        }
+        strays
+    }
+
     pub fn handle_offer(&mut self, offer: Offer) {
         let rank = |it: &Offer| (it.number, it.is_stopping);
         if self.offer.as_ref().is_none_or(|last| rank(last) < rank(&offer)) {
@@ -345,6 +365,10 @@ impl Member {
         let is_awake = self.is_awake(tick);
         let (since, count) = self.unanswered.unwrap_or((tick, 0));
         (self.polled_at, self.unanswered) = (Some(tick), Some((since, count + 1)));
+        if tick > since + Duration::from_millis(CHILD_LEASE_MS) {
+            let abandoned = self.held.values().filter(|it| it.recall == Some(Recall::Abandon));
+            events.extend(abandoned.map(|it| Event::Abandoned(it.child.job)));
+        }
         let Some(line) = &mut self.line else { return true };
         self.polls += 1;
         let is_stopping = self.offer.as_ref().is_some_and(|it| it.is_stopping);
@@ -439,7 +463,7 @@ impl Member {
         tick <= self.moved_at + PATIENCE + 2 * self.delay
     }
 
-    fn held_of(&self, task: &str) -> usize {
+    pub fn held_of(&self, task: &str) -> usize {
         self.held_by_task.get(task).copied().unwrap_or(0)
     }
 
@@ -459,8 +483,8 @@ impl Member {
 
 impl Held {
     pub fn job(&self) -> Job<'_> {
-        let Self { child, ref user, ref task, priority, has_key, pin, disk, .. } = *self;
-        Job { id: child.job, user, task, priority, has_key, pin, disk }
+        let Self { child, ref user, ref task, priority, has_key, is_retry, pin, disk, .. } = *self;
+        Job { id: child.job, user, task, priority, has_key, is_retry, pin, disk }
     }
 
     fn order_to_end(&self) -> Option<Order> {
@@ -468,7 +492,7 @@ impl Held {
             Recall::HandBack => {
                 (self.stage != Stage::Running).then_some(Order::HandBack(self.child))
             }
-            Recall::Cancel => Some(Order::Cancel(self.child)),
+            Recall::Cancel | Recall::Abandon => Some(Order::Cancel(self.child)),
         }
     }
 }

@@ -2,9 +2,10 @@
 //!
 //! It takes the place of a worker's runner, and records nothing. A job has one child at a time, which
 //! leaves only under a [`StartPermit`]. Only the member's last statement about that very child ends
-//! it, however long the member is silent.
+//! it, however long the member is silent, unless its user abandons it.
 
 mod catalogue;
+mod health;
 mod line;
 mod member;
 mod placement;
@@ -14,6 +15,7 @@ pub use member::says_unstarted;
 pub use placement::{Job, Unplaced};
 
 use crate::machine::StartPermit;
+use health::Health;
 use line::Line;
 use member::{Member, Recall};
 use placement::Leanings;
@@ -46,6 +48,7 @@ pub struct Dispatcher {
     /// Each job's member and child.
     placed: HashMap<JobId, (Address, JobId)>,
     leanings: HashMap<JobId, Leanings>,
+    health: Health,
     events: VecDeque<Event>,
     rng: Rng,
 }
@@ -61,6 +64,10 @@ pub enum Event {
     /// The last statement about the job's present child, and its digest. If that says that it never
     /// started, the member has vouched for it.
     Ended(JobId, Box<Verdict>, Hash),
+    /// Its user will not wait for it, and its member has been silent for a whole lease.
+    Abandoned(JobId),
+    /// Its member has it unfinished, and it is not its job's present child.
+    Stray(Child),
     Tasks(Address, Vec<Definition>),
     /// See [`Report::Keeping`].
     Keeping(Address, Vec<(JobId, bool)>),
@@ -78,12 +85,14 @@ pub struct MemberStatus {
     jobs: usize,
     /// It gets no new sheets of these, since most members define them in another way.
     differing_tasks: Vec<String>,
+    /// It gets no jobs of these, since it fails them and others do not.
+    set_aside_for: Vec<String>,
 }
 
 impl Dispatcher {
     pub fn new(identity: Arc<Identity>, rng: Rng) -> Self {
-        let (members, catalogue, grants, placed, leanings, events) = Default::default();
-        Self { identity, members, catalogue, grants, placed, leanings, events, rng }
+        let (members, catalogue, grants, placed, leanings, health, events) = Default::default();
+        Self { identity, members, catalogue, grants, placed, leanings, health, events, rng }
     }
 
     pub fn has_member(&self, worker: Address) -> bool {
@@ -98,6 +107,8 @@ impl Dispatcher {
     ) {
         self.members.values_mut().for_each(|member| member.is_listed = false);
         listed.into_iter().for_each(|(address, name)| self.know(address, name).is_listed = true);
+        let unlisted = self.members.iter().filter(|(_, it)| !it.is_listed);
+        unlisted.for_each(|(address, _)| self.health.forget(*address));
         self.grants = grants;
     }
 
@@ -115,6 +126,10 @@ impl Dispatcher {
         self.leanings.values_mut().for_each(|it| it.refusers.clear());
         let listed = self.members.iter().filter(|(_, it)| it.is_listed);
         self.catalogue = Catalogue::new(listed.filter_map(|(at, _)| Some((*at, tasks.get(at)?))));
+    }
+
+    pub fn forget_failures(&mut self, member: Address) {
+        self.health.forget(member);
     }
 
     /// See [`Catalogue::count_votes`].
@@ -175,7 +190,8 @@ impl Dispatcher {
 
     pub fn send(&mut self, job: JobId, work: Work) {
         if let Some(child) = self.child_of(&job) {
-            self.order(child.member, Order::Run(child, work.into()));
+            let offered_ms = self.members[&child.member].offer.as_ref().map_or(0, |it| it.time_ms);
+            self.order(child.member, Order::Run(child, Work { offered_ms, ..work }.into()));
         }
     }
 
@@ -196,6 +212,13 @@ impl Dispatcher {
     pub fn cancel(&mut self, job: JobId) {
         if let Some((member, id)) = self.holder(&job) {
             member.recall(&id, Recall::Cancel);
+        }
+    }
+
+    pub fn abandon(&mut self, job: JobId) {
+        if let Some((member, id)) = self.holder(&job) {
+            member.recall(&id, Recall::Abandon);
+            member.poll_soon();
         }
     }
 
@@ -229,7 +252,7 @@ impl Dispatcher {
         self.placed.remove(job);
         // A statement can come twice, and must not be taken for one about the next child.
         self.events
-            .retain(|it| !matches!(it, Event::Ended(of, ..) | Event::Unanswered(of) if of == job));
+            .retain(|it| !matches!(it, Event::Ended(of, ..) | Event::Unanswered(of) | Event::Abandoned(of) if of == job));
     }
 
     /// The job has its outcome.
@@ -277,14 +300,23 @@ impl Dispatcher {
     }
 
     pub fn status(&self, tick: Duration) -> Vec<MemberStatus> {
+        let aside = Vec::from_iter(self.set_aside(tick));
         let shown = self.members.iter().filter(|(_, it)| it.is_listed || it.held().len() > 0);
-        let mut all = Vec::from_iter(shown.map(|(address, it)| MemberStatus {
-            name: it.name.clone(),
-            answers: it.is_awake(tick),
-            slots: it.slots(tick),
-            jobs: it.held().len(),
-            differing_tasks: self.catalogue.odd_on(*address).cloned().collect(),
-        }));
+        let mut all =
+            Vec::from_iter(
+                shown.map(|(address, it)| MemberStatus {
+                    name: it.name.clone(),
+                    answers: it.is_awake(tick),
+                    slots: it.slots(tick),
+                    jobs: it.held().len(),
+                    differing_tasks: self.catalogue.odd_on(*address).cloned().collect(),
+                    set_aside_for: aside
+                        .iter()
+                        .filter(|it| it.0 == *address)
+                        .map(|it| it.1.task.clone())
+                        .collect(),
+                }),
+            );
         all.sort_by(|a, b| a.name.cmp(&b.name));
         all
     }
@@ -351,6 +383,9 @@ impl Dispatcher {
                             member.uncommitted += 1;
                             self.events.push_back(Event::Stopping(from));
                         }
+                        let strays = member.renew_leases(&offer);
+                        let is_its = |it: &Child| it.member == from;
+                        self.events.extend(strays.into_iter().filter(is_its).map(Event::Stray));
                         member.handle_offer(offer);
                         tasks.map(|tasks| Event::Tasks(from, tasks))
                     }

@@ -3,11 +3,17 @@
 use super::{
     Dispatcher,
     catalogue::Version,
+    health::{Peer, Standing},
     member::{Held, Member, Recall, Stage},
 };
 use crate::resources::Host;
-use sealrun_protocol::{Address, Amount, Epoch, Hash, JobId, backoff, fleet::Grant, job::Priority};
-use std::{collections::BTreeMap, time::Duration};
+use sealrun_protocol::{
+    Address, Amount, Epoch, Hash, JobId, backoff,
+    fleet::Grant,
+    job::{Priority, State},
+    pool::SetAside,
+};
+use std::{collections::BTreeMap, iter, time::Duration};
 
 const MEMBERS_NAMED: usize = 4;
 const FIRST_SHUN: Duration = Duration::from_millis(250);
@@ -21,6 +27,8 @@ pub struct Job<'a> {
     pub task: &'a str,
     pub priority: Priority,
     pub has_key: bool,
+    /// It has failed once, so it is not used to try out a member.
+    pub is_retry: bool,
     /// The definition under which its sheet began.
     pub pin: Option<Hash>,
     /// The bytes that its own inputs take on a member.
@@ -28,7 +36,7 @@ pub struct Job<'a> {
 }
 
 /// Why a job stays in the pool's queue. Its text completes "waiting for …".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unplaced {
     #[error("a member of the pool that has this task, and lets its user run it")]
     NoMember,
@@ -36,7 +44,7 @@ pub enum Unplaced {
     AllAway,
     #[error(
         "a member that can run it and has the definition of the task under which its sheet began; \
-         to use another, cancel the rest of the sheet, and run that with --replace or --again"
+         to use another, cancel the rest of the sheet, and run that with --retry-failed"
     )]
     Pinned,
     #[error(
@@ -44,6 +52,10 @@ pub enum Unplaced {
          those that have another"
     )]
     Outvoted,
+    #[error(
+        "a member other than {0}, which is set aside since it fails this task; the others are off or paused"
+    )]
+    SetAside(String),
     #[error("a free slot on a member of the pool")]
     AllBusy,
 }
@@ -69,6 +81,7 @@ struct Choice<'a> {
     least_disk: u64,
     address: Address,
     member: &'a Member,
+    standing: Standing,
     tick: Duration,
 }
 
@@ -79,12 +92,30 @@ impl Choice<'_> {
             && self.member.has_room(self.job.task, self.tick)
             && self.member.disk() >= self.least_disk
             && shunned_until <= Some(&self.tick)
+            && self.is_trusted()
+    }
+
+    fn is_trusted(&self) -> bool {
+        let Self { job, member, tick, .. } = *self;
+        match self.standing {
+            Standing::Sound => true,
+            Standing::Doubted => member.held_of(job.task) < member.slots_for(job.task, tick),
+            Standing::Aside(until) => {
+                tick >= until && !job.is_retry && member.held_of(job.task) == 0
+            }
+        }
+    }
+
+    fn is_aside(&self) -> bool {
+        matches!(self.standing, Standing::Aside(_))
     }
 
     fn load(&self) -> f64 {
         let Self { job, leanings, address, member, tick, .. } = *self;
         let is_preferred = leanings.is_some_and(|it| it.preferred == Some(address));
         match is_preferred && member.free_slots(job.task, tick) > 0 {
+            // It is tried out only with a job that would otherwise wait.
+            _ if self.is_aside() => f64::INFINITY,
             true => 0.0,
             false => (member.jobs() as f64 + 0.5) / member.slots(tick) as f64,
         }
@@ -97,13 +128,18 @@ impl Dispatcher {
     pub fn choose(&self, job: Job, tick: Duration) -> Result<Address, Unplaced> {
         let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
         let (mut why, mut best) = (Unplaced::NoMember, None::<(f64, Address)>);
+        let mut aside = None;
         for (address, member) in self.candidates(job) {
-            if member.slots_for(job.task, tick) > 0 && member.takes(job) {
+            let standing = self.standing(job, address, tick);
+            let option = Choice { job, leanings, least_disk, address, member, standing, tick };
+            let is_on = member.slots_for(job.task, tick) > 0 && member.takes(job);
+            if is_on && option.is_aside() {
+                aside = Some(&member.name);
+            } else if is_on {
                 why = Unplaced::AllBusy;
             } else if why == Unplaced::NoMember {
                 why = Unplaced::AllAway;
             }
-            let option = Choice { job, leanings, least_disk, address, member, tick };
             let load = option.load();
             if best.is_none_or(|(least, _)| load < least) && option.is_open() {
                 best = Some((load, address));
@@ -111,7 +147,9 @@ impl Dispatcher {
         }
         let (versions, own) =
             (self.catalogue.versions(job.task), self.catalogue.version(job.task, job.pin));
-        if why != Unplaced::AllBusy && versions.len() > usize::from(own.is_some()) {
+        if let Some(name) = aside.filter(|_| why != Unplaced::AllBusy) {
+            why = Unplaced::SetAside(name.clone());
+        } else if why != Unplaced::AllBusy && versions.len() > usize::from(own.is_some()) {
             why = if job.pin.is_some() { Unplaced::Pinned } else { Unplaced::Outvoted };
         }
         best.map(|it| it.1).ok_or(why)
@@ -121,8 +159,9 @@ impl Dispatcher {
     pub fn hosts(&self, job: Job, tick: Duration) -> Vec<Host<'_>> {
         let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
         let open = self.candidates(job).filter_map(|(address, member)| {
-            let option = Choice { job, leanings, least_disk, address, member, tick };
-            let load = if member.fitting(job.task) > 0 { option.load() } else { f64::MAX };
+            let standing = self.standing(job, address, tick);
+            let option = Choice { job, leanings, least_disk, address, member, standing, tick };
+            let load = option.load().max(if member.fitting(job.task) > 0 { 0.0 } else { f64::MAX });
             let (ledger, needs) = (&member.ledger, member.needs_of(job.task));
             option.is_open().then_some(Host { address, ledger, needs, load })
         });
@@ -167,6 +206,42 @@ impl Dispatcher {
         leanings.hand_backs += 1;
     }
 
+    /// The job's child has run, and ended so. A member that is now set aside gives back the task's others.
+    pub fn note_run(&mut self, job: &JobId, state: State, epoch: Epoch, tick: Duration) {
+        let (address, child) = self.placed[job];
+        let member = &self.members[&address];
+        let job = member.child(&child).expect("it was placed").job();
+        match state {
+            State::Succeeded => return self.health.note_success(job.task, address),
+            State::Failed => {
+                let peers = Vec::from_iter(
+                    self.candidates(job).map(|(at, _)| self.peer(at, job.task, tick)),
+                );
+                self.health.note_failure(job.task, address, peers.into_iter(), tick);
+            }
+            _ => return,
+        }
+        let is_recalled = |(id, it): &(&JobId, &Held)| {
+            **id != child
+                && it.task == job.task
+                && matches!(it.stage, Stage::Sent | Stage::Accepted)
+                && it.recall.is_none()
+                && self.is_aside(it.job(), address, tick)
+                && member.can_give_back(id, epoch)
+        };
+        let jobs = Vec::from_iter(member.held().filter(is_recalled).map(|(_, it)| it.child.job));
+        self.recall(jobs.into_iter());
+    }
+
+    pub fn set_aside(&self, tick: Duration) -> impl Iterator<Item = (Address, SetAside)> {
+        self.health.suspects().filter_map(move |(task, address)| {
+            let standing = self.health.standing(task, address, self.peers(task, tick));
+            let entry =
+                || SetAside { member: self.members[&address].name.clone(), task: task.into() };
+            matches!(standing, Standing::Aside(_)).then(|| (address, entry()))
+        })
+    }
+
     /// Asks for the children back that wait on one member while another could run them.
     pub(super) fn rebalance(&mut self, from: Address, epoch: Epoch, tick: Duration) {
         let (member, mut recalled) = (&self.members[&from], Vec::new());
@@ -176,7 +251,8 @@ impl Dispatcher {
             let disk = awaited.unwrap_or_else(|| self.least_disk(job, tick));
             let slots = if is_closed { Member::slots_for } else { Member::free_slots };
             let others = self.candidates(job).filter(|(at, it)| *at != from && it.takes(job));
-            let others = others.filter(|(_, it)| it.disk() >= disk);
+            let others =
+                others.filter(|(at, it)| it.disk() >= disk && !self.is_aside(job, *at, tick));
             let others = others.map(|(_, it)| slots(it, job.task, tick));
             if others.sum::<usize>() <= recalled.len() {
                 continue;
@@ -218,7 +294,32 @@ impl Dispatcher {
         let disk = self.leanings.get(&job.id).map_or(0, |it| it.disk).max(job.disk);
         let has_it =
             |it: &Member| it.disk() >= disk && it.takes(job) && it.slots_for(job.task, tick) > 0;
-        if disk > 0 && self.candidates(job).any(|(_, it)| has_it(it)) { disk } else { 0 }
+        if disk > 0
+            && self.candidates(job).any(|(at, it)| has_it(it) && !self.is_aside(job, at, tick))
+        {
+            disk
+        } else {
+            0
+        }
+    }
+
+    /// Only the members that could have this very job count against one.
+    fn standing(&self, job: Job, member: Address, tick: Duration) -> Standing {
+        let peers = iter::once(job).flat_map(|job| self.candidates(job));
+        self.health.standing(job.task, member, peers.map(|(at, _)| self.peer(at, job.task, tick)))
+    }
+
+    fn is_aside(&self, job: Job, member: Address, tick: Duration) -> bool {
+        matches!(self.standing(job, member, tick), Standing::Aside(_))
+    }
+
+    fn peers(&self, task: &str, tick: Duration) -> impl Iterator<Item = Peer> {
+        let all = self.catalogue.version(task, None).into_iter().flat_map(|it| &it.members);
+        all.map(move |&address| self.peer(address, task, tick))
+    }
+
+    fn peer(&self, address: Address, task: &str, tick: Duration) -> Peer {
+        Peer { address, is_on: self.members[&address].slots_for(task, tick) > 0 }
     }
 
     /// Whether they are on or not. Each judges the user's grant again.

@@ -44,6 +44,9 @@ pub struct Ids {
     /// For a rerun: that, with the job which it follows.
     #[n(3)]
     pub step: Option<RowName>,
+    /// For a retry: the job that it follows, in whichever sheet.
+    #[n(4)]
+    pub retry: Option<RowName>,
 }
 
 /// Where a [`RowJob`] lies.
@@ -105,21 +108,25 @@ impl Rows {
 
 impl RowJob {
     fn all_ids(&self) -> impl Iterator<Item = RowName> + use<> {
-        let Ids { given, meant, own, step } = self.ids;
-        [Hash(self.job.0).into(), given, meant, own].into_iter().chain(step)
+        let Ids { given, meant, own, step, retry } = self.ids;
+        [Hash(self.job.0).into(), given, meant, own].into_iter().chain(step).chain(retry)
     }
 }
 
 impl Ids {
     pub fn of_names(user: NameId, Names { given, meant, sheet }: Names) -> Self {
         let own = id(&(user, given, sheet));
-        Self { given: id(&(user, given)), meant: id(&(user, meant)), own, step: None }
+        Self { given: id(&(user, given)), meant: id(&(user, meant)), own, step: None, retry: None }
     }
 
     pub fn of(user: NameId, row: &Row) -> Self {
         let ids = Self::of_names(user, row.names);
-        let Rule::After(before) = row.rule else { return ids };
-        Self { step: Some(id(&(ids.own, before))), ..ids }
+        let step = || Some(id(&(ids.own, row.rule.follows())));
+        match row.rule {
+            Rule::First | Rule::Resume | Rule::Own => ids,
+            Rule::After(_) => Self { step: step(), ..ids },
+            Rule::Retry(job) => Self { step: step(), retry: Some(id(&(user, job))), ..ids },
+        }
     }
 }
 

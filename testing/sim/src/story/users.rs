@@ -43,7 +43,9 @@ impl Story {
                 let newest = self.world.clients[client].requests.iter().rev().take(3);
                 let set = newest.clone().map(|it| Target::Job(Request::id(it))).collect();
                 let Some(job) = self.world.dice.any(newest).map(Request::id) else { return };
-                match [Reach::Queued, Reach::Running].get(usize::from(job.0[0] % 5)) {
+                let reaches = [Reach::Queued, Reach::Running, Reach::Abandon];
+                let reaches = &reaches[..2 + usize::from(self.world.is_pool())];
+                match reaches.get(usize::from(job.0[0] % 5)) {
                     Some(&reach) => _ = self.world.transact(client, |it| it.cancel_set(set, reach)),
                     None => self.world.cancel(client, job),
                 }

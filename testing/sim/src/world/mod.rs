@@ -117,6 +117,8 @@ pub struct World {
     pub supervisors_survive_percent: usize,
     /// Every task starts and ends well, for a story that needs its result whatever the dice say.
     pub are_tasks_sure: bool,
+    /// The copies on which every command fails.
+    pub broken: Vec<usize>,
     /// Even those sometimes leave a file that cannot be delivered, and so fail.
     pub has_undeliverable_files: bool,
     /// Whether so many mirrors have been lost that a worker may begin a new epoch.
@@ -249,6 +251,7 @@ impl World {
             tampering_percent: 4,
             supervisors_survive_percent: 75,
             are_tasks_sure: false,
+            broken: Vec::new(),
             has_undeliverable_files: false,
             epoch_may_change: false,
             own_mirrors: Vec::new(),

@@ -26,7 +26,9 @@ pub async fn run(
         let spec = Spec { contents: works[at].map(|it| it.contents[0]), ..args.spec(&rows[at]) };
         (series.mark(at, spec), series.foreign.get(&at).copied())
     };
-    let ids = client.cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued)).await;
+    let ids = client
+        .cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued, args.abandon))
+        .await;
     let ids = ids.map_err(|error| match error {
         Error::Spec { index, source } => {
             anyhow!(*source).context(format!("row {}", rows[known[index]].row))

@@ -145,11 +145,11 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
-    /// Make a pool, or set its members. A job that names it runs on whichever of them is free
+    /// Make a pool, or change its members. A job that names it runs on whichever of them is free
     Pool {
         name: String,
-        #[arg(required = true, value_name = "WORKER")]
-        members: Vec<String>,
+        #[command(flatten)]
+        members: Members,
         #[command(flatten)]
         patience: Patience,
     },
@@ -208,4 +208,18 @@ pub enum Command {
         #[command(flatten)]
         patience: Patience,
     },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Members {
+    /// All its members
+    #[arg(value_name = "WORKER", conflicts_with_all = ["add", "remove"])]
+    pub all: Vec<String>,
+    /// Add these members, and keep the others
+    #[arg(long, value_name = "WORKER", num_args = 1..)]
+    pub add: Vec<String>,
+    /// Take these members out. They finish the jobs that they have
+    #[arg(long, value_name = "WORKER", num_args = 1..)]
+    pub remove: Vec<String>,
 }

@@ -1,8 +1,12 @@
 //! `fleet pool`.
 
-use super::{Admin, UNCONFIRMED, args::Patience, coordinator::SETTING_UP};
-use crate::{output, text};
-use anyhow::{Context, Result};
+use super::{
+    Admin, UNCONFIRMED,
+    args::{Members, Patience},
+    coordinator::SETTING_UP,
+};
+use crate::{commands::workers::describe_set_aside, output, text};
+use anyhow::{Context, Result, ensure};
 use sealrun_protocol::fleet::{Kind, Outcome, Pool};
 use serde_json::Value;
 use std::{process::ExitCode, time::Instant};
@@ -11,10 +15,18 @@ impl Admin<'_> {
     pub async fn set_pool(
         &mut self,
         name: &str,
-        members: &[String],
+        Members { all, add, remove }: &Members,
         patience: Patience,
     ) -> Result<ExitCode> {
+        ensure!(
+            !add.iter().any(|it| remove.contains(it)),
+            "no worker can be both added and removed"
+        );
         self.fleet.repair().await?;
+        if all.is_empty() {
+            let done = format!("changed the members of {name}");
+            return self.change(|edit| edit.change_pool(name, add, remove), patience, &done).await;
+        }
         let pool = self.fleet.roster().pool_named(name).cloned();
         let host = match &pool {
             Some(pool) if pool.hosts.is_none() => Some(pool.host),
@@ -32,7 +44,7 @@ impl Admin<'_> {
         };
         let keys = self.client.keys_of(host).await?;
         let began = Instant::now();
-        let code = self.change(|edit| edit.set_pool(name, members, &keys), patience, &done).await?;
+        let code = self.change(|edit| edit.set_pool(name, all, &keys), patience, &done).await?;
         let left = patience.wait.unwrap_or(SETTING_UP).saturating_sub(began.elapsed());
         // Until it has settled, its first host could begin it again on an empty disk.
         if self.fleet.roster().pool_named(name).is_some_and(Pool::is_moving)
@@ -45,9 +57,19 @@ impl Admin<'_> {
     }
 }
 
+/// Whether any of these workers is a pool that has set this one aside.
+pub fn is_set_aside(worker: &Value, all: &[Value]) -> bool {
+    let mut members = all.iter().filter_map(|it| it["members"].as_array()).flatten();
+    members.any(|it| it["name"] == worker["name"] && !it["set_aside_for"][0].is_null())
+}
+
 /// For the status of any worker.
-pub fn note_differing_tasks(pool: &Value) {
+pub fn note_unused_members(pool: &Value) {
     for member in pool["members"].as_array().into_iter().flatten() {
+        for task in member["set_aside_for"].as_array().into_iter().flatten() {
+            let [pool, member, task] = [&pool["name"], &member["name"], task].map(text::scalar);
+            output::note(describe_set_aside(&pool, &member, &task));
+        }
         for task in member["differing_tasks"].as_array().into_iter().flatten() {
             let [pool, member, task] = [&pool["name"], &member["name"], task].map(text::scalar);
             output::note(text::line(&format!(

@@ -39,7 +39,7 @@ impl Admin<'_> {
         let roster = self.fleet.roster();
         warn_if_sole_admin(roster);
         rows.iter().for_each(|worker| note_recovery(worker, roster));
-        rows.iter().for_each(super::pool::note_differing_tasks);
+        rows.iter().for_each(super::pool::note_unused_members);
         let unused = self.unused_tickets();
         let all = json!({
             "fleet": self.fleet.name(),
@@ -179,7 +179,8 @@ fn table(workers: &[Value], unused: &[&Party], is_current: bool) -> String {
         let answering = members.iter().filter(|it| it["state"] == "answering").count();
         let room = worker["disk_free_bytes"].as_u64().filter(|_| worker["has_room"] == true);
         let waiting = worker["journal"]["waiting_for"].as_str().or(worker["waiting_for"].as_str());
-        let mut row = vec![field("name"), field("state"), roster];
+        let aside = if super::pool::is_set_aside(worker, workers) { ", set aside" } else { "" };
+        let mut row = vec![field("name"), field("state") + aside, roster];
         row.extend(["version", "queued", "running"].map(field));
         row.push(room.map_or("full".into(), |bytes| HumanBytes(bytes).to_string()));
         row.push(format!("{answering}/{}", members.len()));

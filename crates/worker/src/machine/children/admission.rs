@@ -48,6 +48,7 @@ impl<D: Disk> Worker<D> {
         }
         let mut head = Head { job: id, grant: GrantId::default(), deadline_ms: child.deadline_ms };
         let is_behind = work.as_ref().is_some_and(|it| it.roster > version);
+        let offered_ms = work.as_ref().map_or(0, |it| it.offered_ms);
         let checked = work.ok_or_else(later).and_then(|work| self.check_child(&child, work));
         self.sessions.watch(session, id);
         let (signed, request, task) = match checked {
@@ -64,6 +65,7 @@ impl<D: Disk> Worker<D> {
         // Its key and its row are the pool's to remember.
         let plain = self.acceptance(head, signed, &request, task);
         self.record(Record::Accepted(Accepted { child: Some(child.into()), ..plain }))?;
+        self.parents.leases.add(id, child, offered_ms);
         self.enqueue(id, request, task, bytes);
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod doubts;
+mod leases;
 
 use super::{Mode, Result, Worker, scheduler::Stage, sessions::Caller};
 use crate::state::{
@@ -34,6 +35,7 @@ pub struct Parents {
     pub tasks: Option<Hash>,
     /// The key of the last child's user.
     signer: Option<Verifier>,
+    pub leases: leases::Leases,
 }
 
 #[derive(Default)]
@@ -105,6 +107,9 @@ impl<D: Disk> Worker<D> {
                     self.cancel(child.id(), CANCELLED)?;
                 }
             }
+            Order::Keep(children, time_ms) => {
+                self.parents.leases.renew(caller.user, &children, time_ms)
+            }
             Order::Vouch(child, has_key) => self.vouch(caller, child, has_key)?,
             Order::Collected(mut children) => {
                 children.retain(|child| self.state.pools.is_child_of(caller.user, child));
@@ -157,6 +162,13 @@ impl<D: Disk> Worker<D> {
     pub(super) fn child_veto(&self, job: JobId) -> Option<String> {
         let task = self.scheduler[&job].task();
         (self.state.pools.is_child(&job) && self.requires_key(task)).then(|| not_in_pools(task))
+    }
+
+    /// Whether the job is a child that its user may have abandoned. Waiting for the pool would hold up
+    /// other jobs, so it is handed back.
+    pub(super) fn is_lapsed_child(&self, job: JobId) -> bool {
+        self.parents.leases.has_lapsed(&job, self.state.clock.time_ms())
+            && self.can_vouch_for(&self.scheduler[&job])
     }
 
     fn hand_back(&mut self, child: JobId) -> Result {
@@ -216,6 +228,7 @@ impl<D: Disk> Worker<D> {
             others,
             disk,
             cramped: cramped.take(CRAMPED_PER_OFFER).collect(),
+            lapsing: self.parents.leases.due(pool, self.state.clock.time_ms()),
         }
     }
 

@@ -19,11 +19,14 @@ use sealrun_protocol::{
     Address, Amount, Identity, JobId, KeyProof, Rng, RowName, SessionId,
     job::VerifiedRequest,
     message::{Stream, TaskInfo},
-    pool::{Child, Order},
+    pool::{Child, Order, PoolCard},
     route::{LinkCommand, LinkEvent},
 };
 use sealrun_storage::Disk;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// A card goes with every session's first answer.
+const SET_ASIDE_PER_CARD: usize = 16;
 
 pub enum Executor {
     /// The runner on this machine.
@@ -232,6 +235,20 @@ impl<D: Disk> Worker<D> {
             Executor::Runner => self.effects.push_back(Effect::Cancel(job)),
             Executor::Members(pool) => pool.dispatcher.cancel(job),
         }
+    }
+
+    /// For a job that has been cancelled. Only a pool has anything to give up on.
+    pub(in crate::machine) fn abandon(&mut self, job: JobId) {
+        if self.scheduler.get(&job).is_some_and(|it| it.is_launched() && it.cancelled.is_some()) {
+            self.executor.tell(|it| it.abandon(job));
+        }
+    }
+
+    pub(in crate::machine) fn pool_card(&self, user: Address) -> Option<PoolCard> {
+        let (pool, grant) = (self.dispatcher()?, self.state.grant_of(user));
+        let all = pool.set_aside(self.now.tick).map(|it| it.1);
+        let own = all.filter(|it| grant.is_some_and(|grant| grant.allows(&it.task)));
+        Some(PoolCard { set_aside: own.take(SET_ASIDE_PER_CARD).collect() })
     }
 
     /// Returns whether a member has the log, and has been asked for it.

@@ -23,7 +23,7 @@ use sealrun_protocol::{
     fleet::{Access, Kind, Membership, Roster},
     job::{Outcome, Reason, State, Verdict},
     message::{Stream, WorkerMessage},
-    pool::{Child, Work},
+    pool::{Child, Order, Work},
     source,
 };
 use sealrun_runner::Tasks;
@@ -230,8 +230,11 @@ impl<D: Disk> Worker<D> {
                 reads.retain(|it| it.1 != at);
             }
             Event::Ended(job, verdict, digest) => self.end_child(job, *verdict, digest)?,
+            Event::Abandoned(job) => self.end_abandoned(job)?,
+            Event::Stray(child) => self.cancel_stray(child)?,
             Event::Tasks(member, tasks) => {
                 if self.state.pools.tasks.get(&member) != Some(&tasks) && self.can_record() {
+                    self.executor.tell(|it| it.forget_failures(member));
                     self.record(Record::MemberTasks(member, tasks))?;
                     self.use_members_tasks();
                     self.join_claims()?;
@@ -250,6 +253,26 @@ impl<D: Disk> Worker<D> {
                 self.after_commit(Step::Heard(member));
             }
             Event::Keeping(member, children) => self.review_results(member, children)?,
+        }
+        Ok(())
+    }
+
+    /// This stays the job's one outcome, since the dispatcher then hears no more of its child.
+    fn end_abandoned(&mut self, job: JobId) -> Result {
+        let member = self.dispatcher().and_then(|it| it.member_of(&job, self.now.tick));
+        let (name, _) = member.expect("a job's events go with its child");
+        let note =
+            format!("its user abandoned it while {name} was silent; it may still be running there");
+        self.end(job, may_have_run(&note))
+    }
+
+    /// A member has an unfinished child that this process does not wait for.
+    fn cancel_stray(&mut self, child: Child) -> Result {
+        // After a gap, its output may be all that is left of the job.
+        if child.parent.epoch == self.journal.epoch() && self.scheduler.get(&child.job).is_none() {
+            // A copy of the pool that has been replaced lacks the newer jobs, and cannot commit.
+            self.reserve(0)?;
+            self.after_commit(Step::Order(child.member, Order::Cancel(child)));
         }
         Ok(())
     }
@@ -279,7 +302,10 @@ impl<D: Disk> Worker<D> {
             ran_on.access = Some(access);
         }
         let member = ran_on.member;
-        self.dispatcher_mut().expect("this is a pool").note_recorded(member);
+        let (epoch, tick) = (self.journal.epoch(), self.now.tick);
+        let dispatcher = self.dispatcher_mut().expect("this is a pool");
+        dispatcher.note_recorded(member);
+        dispatcher.note_run(&job, outcome.state, epoch, tick);
         self.end(job, Outcome { ran_on: Some(ran_on.into()), ..outcome })?;
         self.after_commit(Step::Heard(member));
         release.into_iter().for_each(|step| self.after_commit(step));
@@ -330,6 +356,8 @@ impl<D: Disk> Worker<D> {
             request: accepted.request,
             definition: self.definition_for_member(job),
             user,
+            // The dispatcher dates it.
+            offered_ms: 0,
             roster: self.roster().map_or(0, Roster::version),
             released_by: self
                 .state

@@ -16,6 +16,7 @@ pub fn to_place<'a>(id: JobId, active: &'a Active, saved: &Saved) -> Job<'a> {
         task: active.task(),
         priority: active.priority(),
         has_key: active.has_key(),
+        is_retry: active.is_retry,
         pin: pin_of(active, saved),
         // A member keeps the sealed inputs beside the files.
         disk: unpacked(active).disk.saturating_mul(2),

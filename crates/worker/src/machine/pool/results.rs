@@ -9,7 +9,7 @@ use crate::{
 };
 use sealrun_protocol::{
     Address, JobId,
-    job::{Outcome, Payload},
+    job::{Outcome, Payload, State},
     pool::{Child, Order, RanOn},
 };
 use sealrun_storage::Disk;
@@ -17,6 +17,11 @@ use sealrun_storage::Disk;
 /// Whether the outcome holds all of its result, so that the pool's copy of it is enough.
 pub fn is_whole(outcome: &Outcome) -> bool {
     matches!(outcome.output, None | Some(Payload::Inline(_)))
+}
+
+/// Whether a member may have output that the outcome lacks, as it does after the job was abandoned.
+fn is_on_member(outcome: &Outcome) -> bool {
+    !is_whole(outcome) || outcome.state == State::Interrupted && outcome.ran_on.is_none()
 }
 
 pub fn release(ran_on: &RanOn) -> Step {
@@ -46,7 +51,7 @@ impl<D: Disk> Worker<D> {
                 _ if !is_uncollected => continue,
                 Some((_, known)) if known.phase != Phase::Ended => continue,
                 // It is owed while the pool has the job, since the member's retention began earlier.
-                Some((job, known)) if !is_whole(&self.outcome(job, known)?) => continue,
+                Some((job, known)) if is_on_member(&self.outcome(job, known)?) => continue,
                 _ => Order::Collected(vec![child]),
             };
             // A copy of the pool that has been replaced lacks the newer jobs, and cannot commit.

@@ -345,6 +345,7 @@ fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
             knows_trees: None,
             list_key: None,
             hides_keys: None,
+            pool: None,
             load: None,
             takes_replacements: None,
         };

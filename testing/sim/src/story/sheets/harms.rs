@@ -13,7 +13,7 @@ fn lab_with_rows(seed: u64) -> Result<Lab, Violation> {
 }
 
 impl Lab {
-    fn rows(&mut self) -> Result<Vec<Job>, Violation> {
+    pub(super) fn rows(&mut self) -> Result<Vec<Job>, Violation> {
         let file = file::save(&self.samples, None, &mut Dice::new(0));
         Ok(self.read(&file)?.expect("the sheet is sound"))
     }

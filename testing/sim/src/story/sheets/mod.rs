@@ -5,6 +5,7 @@
 mod file;
 #[cfg(test)]
 mod harms;
+mod retries;
 
 use super::{Story, TASKS, questions::require};
 use crate::{
@@ -16,15 +17,15 @@ use clap::Parser;
 use file::{File, Flaw, Sample};
 use sealrun_client::{Work, core::Draft};
 use sealrun_protocol::{
-    Hash,
+    Hash, JobId,
     job::{Action, State},
     message::{ClientMessage, ParamInfo, WorkerMessage},
     row::Past,
 };
-use sealrun_sheet::{Attempt, Catalogue, Columns, Job, Known, Rerun, Series, row_names};
+use sealrun_sheet::{Attempt, Catalogue, Columns, Failures, Job, Known, Rerun, Series, row_names};
 use sealrun_worker::Command;
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
 };
 
@@ -50,6 +51,12 @@ struct Lab {
     meant: BTreeMap<Vec<String>, usize>,
     /// What the worker has said of the sheet's rows, if it has been asked.
     pasts: HashMap<usize, Past>,
+    /// The command has `--retry-failed`.
+    is_retrying: bool,
+    /// The failures whose retries are among the meant jobs.
+    retried: BTreeSet<JobId>,
+    /// Jobs that a faulty client takes for failures.
+    false_failures: Vec<JobId>,
 }
 
 #[derive(Parser)]
@@ -75,6 +82,12 @@ pub fn tell(dice: Dice) -> Result<Report, Violation> {
         }
         lab.run_to_the_end(Rerun::Unspecified)?;
     }
+    for _ in 0..lab.story.world.dice.below(3) {
+        if lab.story.world.dice.percent(30) {
+            lab.lose_rows();
+        }
+        lab.retry_failed()?;
+    }
     lab.mean_each_row(|sample| !sample.has_key);
     lab.run_to_the_end(Rerun::Again)?;
     if lab.story.world.dice.percent(30) {
@@ -94,8 +107,19 @@ impl Lab {
         story.calm()?;
         story.world.add_setting(0, ASSAY);
         story.calm()?;
-        let (samples, params, meant, pasts) = Default::default();
-        Ok(Self { story, samples, path: "/a.csv".into(), params, meant, pasts })
+        let (samples, params, meant, pasts, is_retrying, retried, false_failures) =
+            Default::default();
+        Ok(Self {
+            story,
+            samples,
+            path: "/a.csv".into(),
+            params,
+            meant,
+            pasts,
+            is_retrying,
+            retried,
+            false_failures,
+        })
     }
 
     /// With it may come a replicate, and a row that is commented out.
@@ -169,6 +193,7 @@ impl Lab {
                     self.story.trouble()?;
                     self.story.wait_for(Story::open_work)?;
                     series.finish();
+                    self.mean_retries();
                     return self.check_jobs().map(|()| series.intents);
                 }
                 Err(why) if why.contains("--resume keeps") => rerun = Rerun::Resume,
@@ -224,6 +249,7 @@ impl Lab {
     }
 
     fn submit(&mut self, rows: &[Job], rerun: Rerun) -> Result<Series, String> {
+        let mut failed = self.failures();
         let (works, world) = (&self.works(rows), &mut self.story.world);
         let home = &*world.clients[0].disk.folder("home");
         if Series::lacks_runs(home, Hash::default()).map_err(|error| error.to_string())? {
@@ -231,10 +257,18 @@ impl Lab {
             Series::import(home, Hash::default(), past).map_err(|error| error.to_string())?;
         }
         let (path, pasts) = (self.path.clone(), std::mem::take(&mut self.pasts));
-        let mut attempt = Attempt { path, pasts, ..Attempt::new(rows, works, rerun) };
+        let mut attempt = Attempt::new(rows, works, rerun);
+        (attempt.path, attempt.pasts) = (path, pasts);
+        if self.is_retrying {
+            attempt.prepare_retries(home).map_err(|error| error.to_string())?;
+        }
         let intents = Series::to_look_up(home, &attempt).map_err(|error| error.to_string())?;
         let book = world.run_command(0, |it| it.row_book(&intents, &attempt.past_jobs()));
         attempt.book = book.map_err(|error| error.to_string())?;
+        let candidates = attempt.candidates();
+        failed.retain(|job| candidates.contains_key(job));
+        attempt.failures =
+            self.is_retrying.then(|| Failures { keyless: failed, ..Failures::default() });
         let series = Series::join(home, &attempt, &mut world.dice.rng());
         let series = series.map_err(|error| error.to_string())?;
         let draft = |(index, row): (usize, &Job)| Draft {

@@ -320,8 +320,10 @@ impl World {
             self.job(id).verdict.handle_exit(Err("no such program".into()), Duration::ZERO);
             return self.end_task(id);
         }
+        let is_broken = self.broken.contains(&copy);
         let time = match self.task_name(id) {
             Some("quick") => self.dice.millis(1, 15) + self.slowdown,
+            _ if is_broken => self.dice.millis(1, 5),
             Some("marathon") => Duration::from_secs(8 * 24 * 3600),
             _ => self.dice.millis(5, 1500),
         };
@@ -360,7 +362,10 @@ impl World {
         }
         // A shutdown is the end of the shims too.
         let luck = if luck == 9 && self.supervisors_survive_percent == 100 { 0 } else { luck };
-        let endings = Ending::for_luck(luck);
+        let endings = match self.broken.contains(&copy) {
+            true => &[Ending::CommandFails],
+            false => Ending::for_luck(luck),
+        };
         let ending = endings[usize::from(job.0[1]) % endings.len()];
         let written = mem::take(&mut self.job(id).written);
         self.copy(copy).site.outputs.finish_task(job, &written);

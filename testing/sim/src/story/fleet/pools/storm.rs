@@ -5,6 +5,8 @@ use crate::{
     story::{DAY, HOUR},
     world::{COPIES, MEMBERS, SPARE, Site, Stop, Who},
 };
+use sealrun_client::{Reach, store::Target};
+use sealrun_protocol::job::Request;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::Command;
 use std::time::Duration;
@@ -101,7 +103,10 @@ impl PoolStory {
                 let task = world.dice.pick(&[None, Some("slow".into())]);
                 world.command(copy, Command::Pause { task })
             }
-            4 => world.switch_off(Who::Copy(member)),
+            4 => {
+                world.switch_off(Who::Copy(member));
+                self.abandon_some();
+            }
             5 => {
                 world.report.count("pool: its members were changed");
                 let is_out = world.dice.percent(60);
@@ -112,6 +117,16 @@ impl PoolStory {
                 self.allow_the_guest(is_allowed);
             }
             _ => world.stop(Who::Copy(copy), Stop::Kill),
+        }
+    }
+
+    fn abandon_some(&mut self) {
+        let world = self.world();
+        if world.is_awake(Who::Client(0)) && world.dice.percent(50) {
+            let newest = world.clients[0].requests.iter().rev().take(8);
+            let set = newest.map(|it| Target::Job(Request::id(it))).collect();
+            world.transact(0, |it| it.cancel_set(set, Reach::Abandon));
+            world.report.count("pool: a user abandoned some jobs");
         }
     }
 

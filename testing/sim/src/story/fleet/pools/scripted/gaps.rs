@@ -6,7 +6,7 @@ use crate::{
     world::{SPARE, Stop, Who},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::{Identity, JobId, job::State};
+use sealrun_protocol::{Identity, JobId, job::State, pool::Order};
 use sealrun_storage::fake::FakeDisk;
 use sealrun_worker::Command;
 use std::time::Duration;
@@ -152,12 +152,27 @@ impl PoolStory {
         world[MEMBER].paused_until = Duration::MAX;
         world.install(SPARE, site);
         self.idle(20)?;
+        self.renew_lease(SPARE)?;
         self.resume(SPARE);
         self.step_until(|pool| pool.has_run(job))?;
         self.idle(5)?;
         self.world().remove_copy(SPARE);
         self.world().checker.note_gap();
         Ok(())
+    }
+
+    /// The pool is off, so that it does not hear of the run, and a member starts only what that still wants.
+    fn renew_lease(&mut self, copy: usize) -> Told {
+        let (mut children, mut next) = (Vec::new(), Some(0));
+        while let Some(entry) = next {
+            let part = self.ask(copy, Command::ExportFrom { entry })?;
+            let rows = part["rows"].as_array().into_iter().flatten();
+            children.extend(rows.filter_map(|it| it["job"].as_str()?.parse::<JobId>().ok()));
+            next = part["next"].as_u64();
+        }
+        let time_ms = self.world().clock(Who::Copy(copy)).wall_ms;
+        self.world().forge_order(copy, Order::Keep(children, time_ms));
+        self.idle(1)
     }
 
     fn mirrors_of_first(&mut self) -> [usize; 3] {

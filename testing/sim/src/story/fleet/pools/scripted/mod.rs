@@ -5,6 +5,7 @@ mod moves;
 mod orders;
 mod placement;
 mod results;
+mod sweeps;
 mod turns;
 mod versions;
 
@@ -60,6 +61,13 @@ impl PoolStory {
 
     fn resume(&mut self, copy: usize) {
         self.world().command(copy, Command::Resume { pause: None, task: None });
+    }
+
+    fn ask(&mut self, copy: usize, command: Command) -> Told<serde_json::Value> {
+        self.world().access.answer = None;
+        self.world().command_to_confirm(copy, command);
+        self.step_until(|pool| pool.world().access.answer.is_some())?;
+        Ok(self.world().access.answer.take().and_then(Result::ok).expect("it has obeyed"))
     }
 
     fn submit(&mut self, task: &str) -> JobId {

@@ -120,7 +120,8 @@ impl PoolStory {
         let tasks =
             sealrun_worker::Config::parse(&world.site(FIRST).settings).expect("valid").tasks;
         let definition = tasks.get(task).expect("it has the task").digest();
-        Ok((child, Work { request, user: user.proof(), roster: 0, released_by: None, definition }))
+        let (user, offered_ms) = (user.proof(), world.clock(Who::Copy(FIRST)).wall_ms);
+        Ok((child, Work { request, user, roster: 0, released_by: None, definition, offered_ms }))
     }
 
     fn runs(&mut self, child: Child, work: &Work) -> Told<bool> {
