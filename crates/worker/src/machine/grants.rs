@@ -253,6 +253,7 @@ impl<D: Disk> Worker<D> {
             return Ok(());
         }
         self.uploads.cache.remove_revoked(|grant| self.state.is_live(grant));
+        self.sources.spares.evict(|_, job| self.state.user_of(&job).is_none());
         let jobs = self.scheduler.jobs().filter(|&(job, _)| !self.may_start(job));
         for job in Vec::from_iter(jobs.map(|(job, _)| job)) {
             match (self.scheduler[&job].stage(), self.is_suspended(job)) {

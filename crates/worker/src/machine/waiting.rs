@@ -213,6 +213,10 @@ impl<D: Disk> Worker<D> {
         {
             self.uploads.give_way();
         }
+        if !self.sources.spares.is_empty() {
+            let free = if is_short || self.is_disk_tight() { 0 } else { self.room_left().disk };
+            self.sources.spares.trim(free, self.now.tick);
+        }
         self.space.input_bytes.retain(|job, _| self.scheduler.get(job).is_some());
         let first = self.gate().first_obstacle();
         let first = first.as_ref().or(self.uploads.first_reason());

@@ -76,6 +76,7 @@ impl<D: Disk> Worker<D> {
     pub(in crate::machine) fn erase(&mut self, job: JobId, result: Option<(u64, u16)>) {
         self.compaction.deleting.remove(&job);
         self.uploads.cache.remove(job);
+        self.sources.spares.evict(|_, by| by == job);
         if let Some((seq, index)) = result {
             self.journal.release(seq, index);
         }

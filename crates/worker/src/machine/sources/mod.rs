@@ -14,6 +14,7 @@ mod files;
 mod outcomes;
 mod relayed;
 mod seeker;
+mod spares;
 mod stages;
 mod state;
 mod turns;
@@ -45,6 +46,7 @@ pub const BLAMES_A_SOURCE: &str = "it cannot take files from job";
 #[derive(Default)]
 pub struct Sources {
     pub asker: Asker,
+    pub spares: spares::Spares,
     jobs: BTreeMap<JobId, Borrower>,
     turns: Turns,
     spare: BTreeSet<Slot>,
@@ -155,6 +157,7 @@ impl Sources {
 
     pub fn needs_rechecks(&self) -> bool {
         !self.stuck.is_empty()
+            || !self.spares.is_empty()
             || !self.await_left.is_empty()
             || self.asker.lookups().next().is_some()
     }

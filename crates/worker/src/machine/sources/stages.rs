@@ -61,6 +61,9 @@ impl<D: Disk> Worker<D> {
                 self.gather(job)?;
             }
         }
+        while let Some((job, copy)) = self.sources.spares.poll_evicted() {
+            self.effects.push_back(Effect::Blobs(Call::GiveBack(job, copy)));
+        }
         self.sources.asker.advance(&mut self.commands, self.now);
         Ok(())
     }
@@ -168,9 +171,23 @@ impl<D: Disk> Worker<D> {
         due.extend(turns.with_turns(&line).filter(|job| is_held_back(&jobs[job])));
     }
 
+    /// Only a run shows that the copy of a child's inputs is sound.
+    fn spare_inputs(&mut self, job: JobId) -> Option<()> {
+        let inputs =
+            self.sources.wanted(&job).next().filter(|it| it.is_inputs() && it.is_ready())?;
+        let (copy, bytes) = (inputs.copy()?, inputs.held()?.payload.stored_bytes());
+        match self.scheduler.get(&job)?.stage() {
+            Stage::Packing(_) => self.sources.spares.keep(job, copy, bytes, self.now.tick),
+            _ => self.sources.spares.evict(|it, _| it == copy),
+        }
+        Some(())
+    }
+
     fn release_sources(&mut self, job: JobId) {
+        self.spare_inputs(job);
         self.reset_sources(job);
         let copies = self.sources.wanted(&job).filter_map(Wanted::copy);
+        let copies = copies.filter(|copy| !self.sources.spares.is_kept_by(job, *copy));
         self.effects.extend(copies.map(|copy| Effect::Blobs(Call::GiveBack(job, copy))));
     }
 }
