@@ -93,6 +93,7 @@ keeper is a shim.
 | [Moving a job after a gap](moving-a-job-after-a-gap.md) | Why a member vouches for its "never started" before its pool moves a job. |
 | [One proof of output](one-proof-of-output.md) | What a blob and a tree must both show before a success is signed. |
 | [Placing a pool's jobs](placing-a-pools-jobs.md) | Members' other work and disks, and what they hold too far ahead. |
+| [A sweep outlasts a bad machine](sweeps.md) | Setting a member aside, abandoning its jobs, and retrying a sheet's failures. |
 | [Packing needs](packing-needs.md) | How small jobs pass a large one without delaying it, when no job's length is known. |
 | [Priorities](priorities.md) | What a priority is part of, and whose jobs it passes. |
 | [Output that leaves while its task runs](outflow.md) | What leaves while a task runs. |

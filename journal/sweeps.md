@@ -45,3 +45,8 @@ A row without a key could have used the rule of `--again`, which follows a job w
 make a second job, and would get a conflict where it should get the first one's. So a retry has a rule of its own, which follows the failed job in any sheet.
 
 A step without a key gets a new intent whenever its source is replaced, so the home's record of the row can name an old job. For such rows the worker's word goes first.
+
+## A shared input
+
+A member fetched a job's large inputs for each job, unless two overlapped. The last job that ran with a copy now gives it back ten minutes late.
+That helps only where all of a job's files are the same, since a copy is one file for all its segments. Sharing single segments needs a copy for each, and was not built.
