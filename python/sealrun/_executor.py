@@ -248,7 +248,9 @@ class Executor(concurrent.futures.Executor):
             return
         try:
             with translated():
-                yield (call := self._client._native.cancel_many(list(ids), False, False, None))
+                yield (
+                    call := self._client._native.cancel_many(list(ids), False, False, False, None)
+                )
                 call.result()
         except Error as error:
             # Their futures still wait for the jobs' true ends.
