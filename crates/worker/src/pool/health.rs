@@ -4,7 +4,7 @@
 //! so none of it is in the journal.
 
 use sealrun_protocol::{Address, backoff};
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
 /// So many failures in a row set a member aside.
 const STRIKES: u32 = 5;
@@ -28,7 +28,7 @@ pub enum Standing {
     Aside(Duration),
 }
 
-/// Another member that could have the job.
+/// A member that could have the job.
 pub struct Peer {
     pub address: Address,
     pub is_on: bool,
@@ -45,6 +45,12 @@ struct Runs {
     strikes: u32,
     rests: u32,
     rests_until: Duration,
+}
+
+impl Standing {
+    pub fn is_aside(self) -> bool {
+        matches!(self, Self::Aside(_))
+    }
 }
 
 impl Health {
@@ -68,30 +74,29 @@ impl Health {
             own.rests_until = tick + backoff(FIRST_REST, own.rests, LONGEST_REST);
             own.rests += 1;
         }
-        if self.standing(task, member, peers) == Standing::Sound {
+        if self.standings(task, peers)(member) == Standing::Sound {
             self.pardon(task);
         }
     }
 
-    /// `peers` are read only if the member's last run failed.
-    pub fn standing(
-        &self,
+    /// Gives any member's standing among these peers. It reads them once, and only if one has failed.
+    pub fn standings<'a>(
+        &'a self,
         task: &str,
-        member: Address,
-        mut peers: impl Iterator<Item = Peer>,
-    ) -> Standing {
-        let runs =
-            |at| self.tasks.get(task).and_then(|it| it.get(&at)).copied().unwrap_or_default();
-        let own = runs(member);
-        // One whose runs are still under way gets the benefit of the doubt.
-        let fares_better = |Peer { address, is_on }| {
-            let other = runs(address);
-            other.last_success() > own.failing_since || other.failures == 0 && is_on
+        peers: impl Iterator<Item = Peer> + 'a,
+    ) -> impl Fn(Address) -> Standing + 'a {
+        let members = self.tasks.get(task);
+        let runs = move |at| members.and_then(|it| it.get(&at)).copied().unwrap_or_default();
+        // One whose runs may still be under way gets the benefit of the doubt.
+        let date = move |Peer { address, is_on }| match runs(address) {
+            Runs { failures: 0, .. } if is_on => u64::MAX,
+            other => other.last_success(),
         };
-        match own.failures > 0 && peers.any(fares_better) {
-            false => Standing::Sound,
-            true if own.strikes < STRIKES => Standing::Doubted,
-            true => Standing::Aside(own.rests_until),
+        let last_success = LazyCell::new(move || peers.map(date).max().unwrap_or(0));
+        move |member| match runs(member) {
+            own if own.failures == 0 || *last_success < own.failing_since => Standing::Sound,
+            own if own.strikes < STRIKES => Standing::Doubted,
+            own => Standing::Aside(own.rests_until),
         }
     }
 
@@ -154,7 +159,7 @@ mod tests {
                 false => health.note_failure("t", member, peers(), Duration::from_secs(second)),
             }
         }
-        MEMBERS.map(|it| health.standing("t", it, peers()))
+        MEMBERS.map(health.standings("t", peers()))
     }
 
     #[test]

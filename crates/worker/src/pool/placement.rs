@@ -106,16 +106,12 @@ impl Choice<'_> {
         }
     }
 
-    fn is_aside(&self) -> bool {
-        matches!(self.standing, Standing::Aside(_))
-    }
-
     fn load(&self) -> f64 {
         let Self { job, leanings, address, member, tick, .. } = *self;
         let is_preferred = leanings.is_some_and(|it| it.preferred == Some(address));
         match is_preferred && member.free_slots(job.task, tick) > 0 {
             // It is tried out only with a job that would otherwise wait.
-            _ if self.is_aside() => f64::INFINITY,
+            _ if self.standing.is_aside() => f64::INFINITY,
             true => 0.0,
             false => (member.jobs() as f64 + 0.5) / member.slots(tick) as f64,
         }
@@ -128,12 +124,12 @@ impl Dispatcher {
     pub fn choose(&self, job: Job, tick: Duration) -> Result<Address, Unplaced> {
         let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
         let (mut why, mut best) = (Unplaced::NoMember, None::<(f64, Address)>);
-        let mut aside = None;
+        let (standing_of, mut aside) = (self.standings(job, tick), None);
         for (address, member) in self.candidates(job) {
-            let standing = self.standing(job, address, tick);
+            let standing = standing_of(address);
             let option = Choice { job, leanings, least_disk, address, member, standing, tick };
             let is_on = member.slots_for(job.task, tick) > 0 && member.takes(job);
-            if is_on && option.is_aside() {
+            if is_on && standing.is_aside() {
                 aside = Some(&member.name);
             } else if is_on {
                 why = Unplaced::AllBusy;
@@ -158,8 +154,9 @@ impl Dispatcher {
     /// For a job that has needs. One where it would wait for other work goes last, as in [`Self::choose`].
     pub fn hosts(&self, job: Job, tick: Duration) -> Vec<Host<'_>> {
         let (leanings, least_disk) = (self.leanings.get(&job.id), self.least_disk(job, tick));
+        let standing_of = self.standings(job, tick);
         let open = self.candidates(job).filter_map(|(address, member)| {
-            let standing = self.standing(job, address, tick);
+            let standing = standing_of(address);
             let option = Choice { job, leanings, least_disk, address, member, standing, tick };
             let load = option.load().max(if member.fitting(job.task) > 0 { 0.0 } else { f64::MAX });
             let (ledger, needs) = (&member.ledger, member.needs_of(job.task));
@@ -221,13 +218,15 @@ impl Dispatcher {
             }
             _ => return,
         }
-        let is_recalled = |(id, it): &(&JobId, &Held)| {
-            **id != child
+        if !self.standings(job, tick)(address).is_aside() {
+            return;
+        }
+        let is_recalled = |(held, it): &(&JobId, &Held)| {
+            **held != child
                 && it.task == job.task
                 && matches!(it.stage, Stage::Sent | Stage::Accepted)
                 && it.recall.is_none()
-                && self.is_aside(it.job(), address, tick)
-                && member.can_give_back(id, epoch)
+                && member.can_give_back(held, epoch)
         };
         let jobs = Vec::from_iter(member.held().filter(is_recalled).map(|(_, it)| it.child.job));
         self.recall(jobs.into_iter());
@@ -235,10 +234,12 @@ impl Dispatcher {
 
     pub fn set_aside(&self, tick: Duration) -> impl Iterator<Item = (Address, SetAside)> {
         self.health.suspects().filter_map(move |(task, address)| {
-            let standing = self.health.standing(task, address, self.peers(task, tick));
+            let all = self.catalogue.version(task, None).into_iter().flat_map(|it| &it.members);
+            let standing =
+                self.health.standings(task, all.map(|&at| self.peer(at, task, tick)))(address);
             let entry =
                 || SetAside { member: self.members[&address].name.clone(), task: task.into() };
-            matches!(standing, Standing::Aside(_)).then(|| (address, entry()))
+            standing.is_aside().then(|| (address, entry()))
         })
     }
 
@@ -251,8 +252,9 @@ impl Dispatcher {
             let disk = awaited.unwrap_or_else(|| self.least_disk(job, tick));
             let slots = if is_closed { Member::slots_for } else { Member::free_slots };
             let others = self.candidates(job).filter(|(at, it)| *at != from && it.takes(job));
+            let standing_of = self.standings(job, tick);
             let others =
-                others.filter(|(at, it)| it.disk() >= disk && !self.is_aside(job, *at, tick));
+                others.filter(|(at, it)| it.disk() >= disk && !standing_of(*at).is_aside());
             let others = others.map(|(_, it)| slots(it, job.task, tick));
             if others.sum::<usize>() <= recalled.len() {
                 continue;
@@ -294,28 +296,15 @@ impl Dispatcher {
         let disk = self.leanings.get(&job.id).map_or(0, |it| it.disk).max(job.disk);
         let has_it =
             |it: &Member| it.disk() >= disk && it.takes(job) && it.slots_for(job.task, tick) > 0;
-        if disk > 0
-            && self.candidates(job).any(|(at, it)| has_it(it) && !self.is_aside(job, at, tick))
-        {
-            disk
-        } else {
-            0
-        }
+        let standing_of = self.standings(job, tick);
+        let takes_it = |(at, it)| has_it(it) && !standing_of(at).is_aside();
+        if disk > 0 && self.candidates(job).any(takes_it) { disk } else { 0 }
     }
 
     /// Only the members that could have this very job count against one.
-    fn standing(&self, job: Job, member: Address, tick: Duration) -> Standing {
+    fn standings(&self, job: Job, tick: Duration) -> impl Fn(Address) -> Standing {
         let peers = iter::once(job).flat_map(|job| self.candidates(job));
-        self.health.standing(job.task, member, peers.map(|(at, _)| self.peer(at, job.task, tick)))
-    }
-
-    fn is_aside(&self, job: Job, member: Address, tick: Duration) -> bool {
-        matches!(self.standing(job, member, tick), Standing::Aside(_))
-    }
-
-    fn peers(&self, task: &str, tick: Duration) -> impl Iterator<Item = Peer> {
-        let all = self.catalogue.version(task, None).into_iter().flat_map(|it| &it.members);
-        all.map(move |&address| self.peer(address, task, tick))
+        self.health.standings(job.task, peers.map(move |(at, _)| self.peer(at, job.task, tick)))
     }
 
     fn peer(&self, address: Address, task: &str, tick: Duration) -> Peer {
