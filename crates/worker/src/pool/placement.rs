@@ -302,7 +302,7 @@ impl Dispatcher {
     }
 
     /// Only the members that could have this very job count against one.
-    fn standings(&self, job: Job, tick: Duration) -> impl Fn(Address) -> Standing {
+    fn standings<'a>(&'a self, job: Job<'a>, tick: Duration) -> impl Fn(Address) -> Standing + 'a {
         let peers = iter::once(job).flat_map(|job| self.candidates(job));
         self.health.standings(job.task, peers.map(move |(at, _)| self.peer(at, job.task, tick)))
     }

@@ -1,10 +1,10 @@
 //! A sweep outlasts a member that is broken or dead.
 
 use super::{FIRST, MAY_HAVE_RUN, POOL, PoolStory, SECOND, SUCCEEDED, Told};
-use crate::world::{Stop, Who};
+use crate::world::{Stop, Who, blob_of};
 use sealrun_client::{Reach, core::Draft, store::Target};
 use sealrun_protocol::{
-    JobId,
+    JobId, Secret,
     job::{Replaces, State},
 };
 use sealrun_worker::Command;
@@ -133,6 +133,23 @@ fn a_member_keeps_the_output_of_an_abandoned_job() -> Told {
     let kept = pool.ask(FIRST, Command::Uncollected { from: JobId::default() })?;
     assert_eq!(kept["rows"][0]["job"], serde_json::json!(pool.world().checker.child_of(job)));
     pool.calm()
+}
+
+#[test]
+fn a_member_keeps_a_jobs_inputs_for_a_while() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    let copies = |pool: &mut PoolStory| {
+        pool.world().site(FIRST).disk.folder("blobs").names().unwrap_or_default().len()
+    };
+    let (before, inputs) = (copies(&mut pool), blob_of(Secret([7; 32]), 40));
+    let draft = Draft { inputs: Some(inputs), ..pool.story().draft("quick") };
+    let job = pool.world().submit(0, vec![draft])[0];
+    assert_eq!(pool.await_ending(job)?, SUCCEEDED);
+    pool.idle(300)?;
+    assert!(copies(&mut pool) > before);
+    pool.idle(400)?;
+    assert_eq!(copies(&mut pool), before);
+    Ok(())
 }
 
 impl PoolStory {
