@@ -7,6 +7,7 @@ standard input, which is a socket: see shim/function.rs.
 
 from __future__ import annotations
 
+import _signal as signal  # type: ignore[import-not-found]
 import atexit
 import contextlib
 import ctypes
@@ -14,13 +15,10 @@ import gc
 import importlib
 import json
 import os
-import random
 import select
-import signal
 import socket
 import struct
 import sys
-import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -40,8 +38,14 @@ TYPES: dict[str, Callable[[str], object]] = {
     "bool": lambda text: text == "true",
     "file": Path,
 }
+ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
 PR_SET_PDEATHSIG, PR_SET_DUMPABLE, LANDLOCK_RESTRICT_SELF = 1, 4, 446
-libc = ctypes.CDLL(None, use_errno=True)
+libc = ctypes.CDLL(None)
+prctl, syscall = libc.prctl, libc.syscall
+# A fork copies each page that it touches, which is most of a short job's cost. So `threading` and
+# `random`, whose hooks run at every fork, are left for the module to import, and `signal` comes
+# without its enums.
+loaded = sys.modules.get
 
 
 class Unfit(Exception):
@@ -73,7 +77,7 @@ def receive(channel: socket.socket) -> list[int]:
 
 
 def read_call(files: list[int]) -> dict[str, Any]:
-    call: dict[str, Any] = json.loads(os.pread(files[0], os.fstat(files[0]).st_size, 0))
+    call: dict[str, Any] = json.loads(os.pread(files[0], os.lseek(files[0], 0, os.SEEK_END), 0).decode())
     os.set_inheritable(files[0], False)
     for number, log in enumerate(files[1:3], 1):
         os.dup2(log, number)
@@ -89,7 +93,7 @@ def answer(function: Callable[..., object], call: dict[str, Any], file: int) -> 
     for name, kind, count in call["params"]:
         parse = TYPES.get(kind, str)
         keywords[name] = parse(next(texts)) if count is None else [parse(next(texts)) for _ in range(count)]
-    out, caller = Path(call["out"]), os.getpid()
+    out, caller = call["out"], os.getpid()
     try:
         value = function(**keywords)
     except SystemExit as stop:
@@ -99,17 +103,17 @@ def answer(function: Callable[..., object], call: dict[str, Any], file: int) -> 
     # A process that the function forked may come back here too.
     if os.getpid() != caller:
         return
-    text = json.dumps(plain(value, out, []), ensure_ascii=False, separators=(",", ":")).encode()
+    text = ENCODER.encode(plain(value, out, [])).encode()
     if len(text) > call["most_bytes"]:
-        with (out / "sealrun-value.json").open("xb") as long:
+        with Path(out, "sealrun-value.json").open("xb") as long:
             long.write(text)
         text = json.dumps({MARK: "json", "file": "sealrun-value.json"}).encode()
     os.write(file, text)
 
 
-def plain(value: Any, out: Path, saved: list[str]) -> object:  # noqa: ANN401
+def plain(value: Any, out: str, saved: list[str]) -> object:  # noqa: ANN401
     """Saves bytes and arrays as files. It refuses what JSON would change."""
-    numpy = sys.modules.get("numpy")
+    numpy = loaded("numpy")
     if numpy and isinstance(value, (numpy.bool_, numpy.integer, numpy.floating)):
         value = value.item()
     if isinstance(value, float) and value - value != 0:
@@ -130,7 +134,7 @@ def plain(value: Any, out: Path, saved: list[str]) -> object:  # noqa: ANN401
         raise Unfit(f"the function returned a {type(value).__name__}, which JSON cannot hold")
     kind = "npy" if is_array else "bin"
     saved.append(f"sealrun-value-{len(saved) + 1}.{kind}")
-    with (out / saved[-1]).open("xb") as file:
+    with Path(out, saved[-1]).open("xb") as file:
         if numpy and is_array:
             numpy.save(file, value, allow_pickle=False)
         else:
@@ -138,9 +142,14 @@ def plain(value: Any, out: Path, saved: list[str]) -> object:  # noqa: ANN401
     return {MARK: kind, "file": saved[-1]}
 
 
+def other_threads() -> list[str]:
+    threading = loaded("threading")
+    return [it.name for it in threading.enumerate() if it is not threading.main_thread()] if threading else []
+
+
 def check_import() -> None:
     advice = "start it in the function, or give the task `warm = false`"
-    if threads := [it.name for it in threading.enumerate() if it is not threading.main_thread()]:
+    if threads := other_threads():
         raise Unfit(f"the import left the thread {threads[0]} running, which a fork cannot carry; {advice}")
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
@@ -152,12 +161,13 @@ def check_import() -> None:
 
 def seeders() -> list[Callable[[], object]]:
     """Or every fork would draw the same numbers."""
-    numpy, torch = sys.modules.get("numpy.random"), sys.modules.get("torch")
+    random, numpy, torch = loaded("random"), loaded("numpy.random"), loaded("torch")
     found: list[Callable[[], object]] = [torch.default_generator.seed] if torch else []
     for it in gc.get_objects():
         # `isinstance` would ask the object, and so wake a lazy one.
         kind = type(it)
-        if issubclass(kind, random.Random):
+        # Python seeds its own at a fork.
+        if random and issubclass(kind, random.Random) and it is not random.random.__self__:
             found.append(it.seed)
         elif numpy and issubclass(kind, numpy.BitGenerator):
             found.append(it.__init__)
@@ -178,22 +188,22 @@ def serve(channel: socket.socket, target: str, seconds: float) -> None:
     # The first job's logs. A stop is for the fork, whose end this process must still report.
     os.dup2(0, 1)
     os.dup2(0, 2)
-    on_stop = signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    on_stop = signal.signal(signal.SIGTERM, signal.SIG_IGN) or signal.SIG_DFL
     seeds, server, counted = seeders(), os.getpid(), 0.0
     # Or each fork's collector would copy every page.
     gc.freeze()
     while files := receive(channel):
         if len(files) < 4:
             # With no Landlock, only this keeps other jobs in the slot from tracing it.
-            libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
+            prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
         try:
             fork = os.fork()
         except OSError as error:
             os.write(files[2], f"sealrun: cannot fork: {error}\n".encode())
             raise
         if fork == 0:
-            channel.close()
-            signal.signal(signal.SIGTERM, on_stop or signal.SIG_DFL)
+            os.close(channel.detach())
+            signal.signal(signal.SIGTERM, on_stop)
             return run_fork(function, files, seeds, server)
         for file in files:
             os.close(file)
@@ -224,17 +234,19 @@ def is_short_of_memory() -> bool:
 def run_fork(
     function: Callable[..., object], files: list[int], seeds: list[Callable[[], object]], server: int
 ) -> None:
-    libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
-    libc.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
+    prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
     os.setpgid(0, 0)
-    if os.getppid() != server or (files[3:] and libc.syscall(LANDLOCK_RESTRICT_SELF, files[3], 0)):
+    if os.getppid() != server or (files[3:] and syscall(LANDLOCK_RESTRICT_SELF, files[3], 0)):
         os.write(files[2], b"sealrun: the job cannot enter its sandbox\n")
         os._exit(1)
     call = read_call(files)
     os.chdir(call["out"])
-    given = dict(entry.split("=", 1) for entry in call["env"])
-    os.environ.update({name: given[name] for name in JOB_VARIABLES + SCRATCH_VARIABLES})
-    if tempfile := sys.modules.get("tempfile"):
+    for entry in call["env"]:
+        name, _, text = entry.partition("=")
+        if name in JOB_VARIABLES or name in SCRATCH_VARIABLES:
+            os.environ[name] = text
+    if tempfile := loaded("tempfile"):
         tempfile.tempdir = None  # type: ignore[attr-defined]
     for seed in seeds:
         seed()
@@ -244,7 +256,7 @@ def run_fork(
     os.close(files[0])
     # A proper exit copies most pages, so it is kept for when there is something to finish. The
     # listing itself is the fourth file.
-    if len(os.listdir("/proc/self/fd")) == 4 and threading.active_count() == 1:
+    if len(os.listdir("/proc/self/fd")) == 4 and not other_threads():
         atexit._run_exitfuncs()
         flush()
         os._exit(0)
