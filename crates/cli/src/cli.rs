@@ -13,8 +13,8 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::commands::jobs::{self, Delivery, Reference, Request, TimeLimit};
 use crate::commands::{
-    batch, doctor, explain_fleet_lock, fleet, history, identity, proof, sets, with_client,
-    with_client_for, with_relay_for, workers,
+    batch, doctor, events, explain_fleet_lock, fleet, history, identity, proof, serve, sets,
+    with_client, with_client_for, with_relay_for, workers,
 };
 use crate::failure;
 use crate::os::ServerCommand;
@@ -172,6 +172,12 @@ Examples:
         #[arg(long, conflicts_with = "limit")]
         open: bool,
     },
+    /// Print a line for each change of a job's state, and miss none across restarts
+    #[command(after_help = "Example:\n  sealrun events --follow --since CURSOR --json")]
+    Events(events::Follow),
+    /// Offer this home's jobs over HTTP, to programs on this machine that have its token
+    #[command(after_help = "Example:\n  sealrun serve --listen 127.0.0.1:7380")]
+    Serve(serve::Serve),
     /// List your workers, and when each was last seen
     Workers,
     /// List the tasks that you may run on a worker, with their parameters
@@ -243,6 +249,7 @@ impl Cli {
     pub fn runtime(&self) -> io::Result<Runtime> {
         match &self.command {
             Command::Server(command) if command.needs_threads() => Builder::new_multi_thread(),
+            Command::Serve(_) => Builder::new_multi_thread(),
             _ => Builder::new_current_thread(),
         }
         .enable_all()
@@ -299,6 +306,10 @@ impl Cli {
                 })
                 .await
             }
+            Command::Events(args) => {
+                with_client(async |c| events::print(c, args, format).await).await
+            }
+            Command::Serve(args) => serve::run(args, format).await.map(done),
             Command::Workers => {
                 with_client(async |c| workers::list(c, format).await).await.map(done)
             }

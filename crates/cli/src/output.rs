@@ -169,9 +169,12 @@ impl TaskOutput {
 
     /// One line for each piece, with bytes that are not UTF-8 replaced.
     pub fn write_json(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<()> {
+        writeln!(Blocking(io::stdout()), "{}", text::json(&self.piece(stream, bytes)?)?)
+    }
+
+    pub fn piece(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<serde_json::Value> {
         let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
-        let piece = serde_json::json!({ "stream": name, "text": self.decode(stream, bytes)? });
-        writeln!(Blocking(io::stdout()), "{}", text::json(&piece)?)
+        Ok(serde_json::json!({ "stream": name, "text": self.decode(stream, bytes)? }))
     }
 
     fn decode(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<String> {

@@ -190,6 +190,11 @@ pub enum Error {
          to a folder on another disk and move the home there, or mount this one with locks (`flock`)"
     )]
     NoLocks { path: PathBuf, cause: io::Error },
+    #[error(
+        "that cursor is not from this home's list of events, which may have been lost or replaced; \
+         begin again without one"
+    )]
+    BadCursor,
     #[error("the proof is not valid: {0}")]
     BadProof(String),
     #[error(transparent)]
@@ -225,6 +230,7 @@ impl Error {
             | Self::SourceCycle => "bad_source",
             Self::GivenTwice(_) | Self::NoPool(_) => "usage",
             Self::TooManyFiles => "too_large",
+            Self::BadCursor => "bad_cursor",
             Self::BadReplace(_) => "bad_replace",
             Self::NoSuchJob(_) => "no_such_job",
             Self::NoSuchKey(_) => "no_such_key",

@@ -7,7 +7,7 @@ use sealrun_protocol::{
     job::{KeyScope, Params, Payload, Priority, Reason, Request, Span, State, Verdict},
     limits::RETENTION_MS,
 };
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use std::{
     fmt,
     fs::File,
@@ -15,6 +15,7 @@ use std::{
     path::PathBuf,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
+use utoipa::ToSchema;
 
 /// Longer output is left to `logs` and `fetch`.
 pub(crate) const MAX_TEXT_BYTES: usize = 64 * 1024;
@@ -23,10 +24,12 @@ pub(crate) const SUSPENDED: &str = "suspended, since it came from an identity th
 const END_OF_9999_MS: u64 = 253_402_300_799_999;
 
 /// What is known of a job. Times are on this machine's clock, but for the two that say so.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Job {
+    #[schema(value_type = String)]
     pub job: JobId,
     /// The ID that was asked about. It differs from `job` when a key led to an earlier job.
+    #[schema(value_type = String)]
     pub request: JobId,
     pub key: Option<String>,
     pub state: JobState,
@@ -38,13 +41,17 @@ pub struct Job {
     pub stderr: Option<String>,
     /// What its task's Python function returned.
     pub value: Option<serde_json::Value>,
+    #[schema(value_type = Option<String>)]
     pub outcome_digest: Option<Hash>,
+    #[schema(value_type = Option<String>)]
     pub receipt_digest: Option<Hash>,
     /// The digest of the task's definition that it was started under.
+    #[schema(value_type = Option<String>)]
     pub definition: Option<Hash>,
     /// The member that ran it, if it was sent to a pool.
     pub ran_on: Option<String>,
     /// For whom the outcome says that the key is spent.
+    #[schema(value_type = Option<String>)]
     pub key_scope: Option<KeyScope>,
     /// The worker has said that the result's time there is over.
     pub expired: bool,
@@ -54,19 +61,25 @@ pub struct Job {
     pub lost: bool,
     /// The worker's local name, or else its address.
     pub worker: String,
+    #[schema(value_type = String)]
     pub worker_address: Address,
+    #[schema(value_type = Option<String>)]
     pub user: Option<Address>,
     pub task: Option<String>,
+    #[schema(value_type = HashMap<String, String>)]
     pub params: Params,
     /// `None` if this home lacks the job's own request.
+    #[schema(value_type = Option<String>)]
     pub priority: Option<Priority>,
     /// The parameters that are other jobs' files.
     pub sources: Vec<Input>,
     /// The worker's words on why it ended so.
     pub note: Option<String>,
     /// Why it was refused.
+    #[schema(value_type = Option<String>)]
     pub reason: Option<Reason>,
     /// The job that has the key.
+    #[schema(value_type = Option<String>)]
     pub conflicts_with: Option<JobId>,
     /// This home has the worker's signed word that that job never started.
     #[serde(skip)]
@@ -78,8 +91,10 @@ pub struct Job {
     /// For a key that never starts here: another worker that this home gave it to, where it may have.
     pub other_worker: Option<String>,
     /// The job whose key it asked for, or whose row it retries.
+    #[schema(value_type = Option<String>)]
     pub replaces: Option<JobId>,
     /// The job that has its key now, or may yet take it, as far as this home knows.
+    #[schema(value_type = Option<String>)]
     pub replaced_by: Option<JobId>,
     /// Roughly how many jobs will start before it.
     pub queue_place: Option<u64>,
@@ -102,24 +117,33 @@ pub struct Job {
     /// the mirrors. Both are hints.
     pub written_bytes: Option<u64>,
     pub delivered_bytes: Option<u64>,
+    #[schema(value_type = Option<String>)]
     pub submitted_at: Option<Time>,
     /// For a pending request: the worker will not accept it after this. It may have already.
+    #[schema(value_type = Option<String>)]
     pub may_start_until: Option<Time>,
     /// For a pending request that waits on the worker's mirrors: until when. That is no receipt.
+    #[schema(value_type = Option<String>)]
     pub left_until: Option<Time>,
     /// A cancel waits there. It promises nothing until the worker has answered it.
     pub cancel_left: bool,
     /// When its task began and was over, by the worker's own clock. Its outcome says so.
+    #[schema(value_type = Option<String>)]
     pub started_at: Option<Time>,
+    #[schema(value_type = Option<String>)]
     pub exited_at: Option<Time>,
     /// What its processes used. Its outcome says so.
     #[serde(rename = "cpu_seconds", serialize_with = "seconds")]
+    #[schema(value_type = Option<f64>)]
     pub cpu_time: Option<Duration>,
     pub peak_memory_bytes: Option<u64>,
+    #[schema(value_type = Option<String>)]
     pub ended_at: Option<Time>,
     /// When the worker last answered.
+    #[schema(value_type = Option<String>)]
     pub last_seen: Option<Time>,
     /// For a large result that has no key and has not been fetched: from when the worker may drop it.
+    #[schema(value_type = Option<String>)]
     pub expires_at: Option<Time>,
     pub result_bytes: Option<u64>,
     /// The files that it left, with bytes that are not UTF-8 replaced. Once they have been saved,
@@ -134,7 +158,20 @@ pub struct Job {
     pub contradiction: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum JobState {
     /// No receipt yet. It may still run, and may have started.
@@ -155,19 +192,22 @@ pub enum JobState {
 }
 
 /// A file of another job's result.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Input {
     pub param: String,
+    #[schema(value_type = String)]
     pub worker_address: Address,
     #[serde(serialize_with = "as_typed")]
+    #[schema(value_type = String)]
     pub job: JobId,
     pub path: String,
     /// Of the outcome that it came from, once this job has ended after starting with it. A job
     /// with over 256 inputs signs only the digests of groups.
+    #[schema(value_type = Option<String>)]
     pub outcome_digest: Option<Hash>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Renamed {
     /// As the task left it, with bytes that are not UTF-8 replaced.
     pub name: String,
@@ -175,7 +215,7 @@ pub struct Renamed {
 }
 
 /// Bytes of input.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Upload {
     pub done: u64,
     pub total: u64,

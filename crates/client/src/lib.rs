@@ -20,6 +20,7 @@
 mod client;
 pub mod core;
 mod error;
+mod event_log;
 mod fleet;
 mod folders;
 mod home;
@@ -33,10 +34,11 @@ pub mod transfers;
 
 pub use self::core::{Given, Observed, Observer, PlanError};
 pub use client::{
-    Client, FileUrl, HeadStart, NoKeys, Options, PastRow, Refill, Rehearsal, Replace, Spec,
+    Client, Events, FileUrl, HeadStart, NoKeys, Options, PastRow, Refill, Rehearsal, Replace, Spec,
     Updates, Work, Worker, seal_recovery, store, unseal_recovery,
 };
 pub use error::{Error, Result, io_code};
+pub use event_log::Cursor;
 pub use fleet::{Fleet, FleetError, use_ticket};
 pub use home::Home;
 pub use job::{Input, Job, JobState, Renamed, Time, Upload};

@@ -167,9 +167,13 @@ impl Client {
 
     /// What is saved about the newest `limit` jobs and all open ones, oldest first. Asks nobody.
     pub async fn jobs(&self, limit: usize) -> Result<Vec<Job>> {
-        let jobs = self.look(move |transaction| transaction.list(limit)).await?;
+        let jobs = self.listed(limit).await?;
         jobs.iter().for_each(|job| self.note_returned(job, Given::End));
         Ok(jobs)
+    }
+
+    pub(super) async fn listed(&self, limit: usize) -> Result<Vec<Job>> {
+        self.look(move |transaction| transaction.list(limit)).await
     }
 
     /// Asks the worker about a job, and sends no request. If it does not answer soon, gives what is

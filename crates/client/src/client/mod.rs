@@ -6,6 +6,7 @@ mod bulk;
 mod cancels;
 mod deadline;
 mod driver;
+mod events;
 mod fleet;
 mod head_start;
 mod history;
@@ -38,6 +39,7 @@ mod work;
 mod workers;
 
 pub use backups::{NoKeys, seal_recovery, unseal_recovery};
+pub use events::Events;
 pub use head_start::HeadStart;
 pub use refill::Refill;
 pub use replacement::Replace;

@@ -45,6 +45,8 @@ pub(super) enum Goal {
     Cancelled,
     /// The end, if something else sends the request.
     Observed,
+    /// Likewise every change.
+    ObservedChanges,
     Outcome,
     /// The end, with the text and the file names of a large result.
     Described,
@@ -54,7 +56,7 @@ pub(super) enum Goal {
 
 impl Goal {
     fn sends(self) -> bool {
-        !matches!(self, Self::Reply | Self::Observed)
+        !matches!(self, Self::Reply | Self::Observed | Self::ObservedChanges)
     }
 }
 
@@ -168,7 +170,7 @@ impl Client {
                 any_open |= is_open;
                 state.watchers.entry(job).or_default().push(sender.clone());
                 match goal {
-                    Goal::Reply | Goal::Observed => state.core.observe(job),
+                    Goal::Reply | Goal::Observed | Goal::ObservedChanges => state.core.observe(job),
                     Goal::HandedOver if is_open => state.core.leave(job),
                     _ if is_open => state.core.track(job),
                     _ => {}
@@ -257,7 +259,11 @@ impl Updates {
                 Goal::HandedOver => entry.is_handed_over(),
                 Goal::Cancelled => !entry.cancel,
                 Goal::Reply => JobState::of(entry) != JobState::Pending || entry.is_held_up(),
-                Goal::Changes | Goal::Observed | Goal::Outcome | Goal::Described => false,
+                Goal::Changes
+                | Goal::ObservedChanges
+                | Goal::Observed
+                | Goal::Outcome
+                | Goal::Described => false,
             };
         if !is_done && state.is_replaced {
             drop(state);
@@ -273,7 +279,7 @@ impl Updates {
             self.finish(id);
             return Some(Err(Error::Withheld(id, *why)));
         }
-        if !is_done && self.goal != Goal::Changes {
+        if !is_done && !matches!(self.goal, Goal::Changes | Goal::ObservedChanges) {
             return None;
         }
         if !is_done {
