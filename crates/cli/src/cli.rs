@@ -249,7 +249,7 @@ impl Cli {
     pub fn runtime(&self) -> io::Result<Runtime> {
         match &self.command {
             Command::Server(command) if command.needs_threads() => Builder::new_multi_thread(),
-            Command::Serve(_) => Builder::new_multi_thread(),
+            Command::Serve(_) => return serve::runtime(),
             _ => Builder::new_current_thread(),
         }
         .enable_all()

@@ -5,13 +5,14 @@ mod guard;
 mod jobs;
 mod streams;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use axum::{Json, extract::DefaultBodyLimit, middleware, routing::get};
 use clap::Args;
 use sealrun_client::{Client, Events, Home, Options};
 use serde_json::json;
+use tokio::runtime::{Builder, Runtime};
 use tokio::{net::TcpListener, sync::OnceCell};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -43,6 +44,11 @@ type State = axum::extract::State<Arc<Server>>;
 #[derive(OpenApi)]
 #[openapi(info(title = "sealrun"), security(("token" = [])))]
 struct Description;
+
+/// A log's slow reader blocks a thread. More than these would only take memory.
+pub fn runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(2).enable_all().build()
+}
 
 pub async fn run(args: Serve, format: Format) -> Result<()> {
     let is_local = || {
