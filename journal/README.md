@@ -87,6 +87,8 @@ keeper is a shim.
 | [What a start costs](what-a-start-costs.md) | Why slots are spread over the disk, who frees a job's folders, and which threads outrank tasks. |
 | [Where a late commit waits](where-a-late-commit-waits.md) | The causes of the flood's stalls, and what replaced the semaphore. |
 | [Why threads starved beside a sweep](starved-threads.md) | How short tasks of low priority stalled journals, and the call that ends it. |
+| [A fork for each call](a-fork-for-each-call.md) | Whose child a function's process is, and what a call costs. |
+| [Events, and a home over HTTP](events-and-http.md) | Why events have a log of their own. |
 | [Pools](pools.md) | Why a pool is a second worker. |
 | [What binds a pool](what-binds-a-pool.md) | The client's window, how much a member holds ahead, and four added round trips. |
 | [One definition for a sheet](one-definition-for-a-sheet.md) | Pins, votes and `covers`, which keep a rollout from mixing versions. |

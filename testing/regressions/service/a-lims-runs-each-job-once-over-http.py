@@ -19,7 +19,10 @@ def case_a_repeat_starts_nothing_even_across_a_restart():
         need(api.expect(200, "/v1/jobs", reagent)["job"] == job, "the repeat is another job")
         said = api.expect(409, "/v1/jobs", keyless, code="already_open")
         need(said["error"]["job"]["job"] == open_job, f"it does not name the open job: {said}")
-        need(api.expect(409, "/v1/jobs", row("reagent", "FC1", tag="other"))["state"] == "conflict", "no conflict")
+        need(
+            api.expect(409, "/v1/jobs", row("reagent", "FC1", tag="other"))["state"] == "conflict",
+            "no conflict",
+        )
         api.expect(409, f"/v1/jobs/{job}/files/data.bin", code="not_over")
         rig.let_end("FC1", "S")
         need(api.end_of("w%2FFC1")["state"] == api.end_of(open_job)["state"] == "succeeded", "they failed")
@@ -80,7 +83,9 @@ def case_strangers_and_mistakes_are_refused():
         need(not rig.starts() and not api.expect(200, "/v1/jobs"), "something was sent")
         described = api.expect(200, "/openapi.json")
         need("/v1/jobs/{job}/files/{path}" in described["paths"], f"paths: {list(described['paths'])}")
-        fields = set(api.expect(200, "/v1/jobs", sound)) - set(described["components"]["schemas"]["Job"]["properties"])
+        fields = set(api.expect(200, "/v1/jobs", sound)) - set(
+            described["components"]["schemas"]["Job"]["properties"]
+        )
         need(not fields, f"the description lacks {fields}")
 
 

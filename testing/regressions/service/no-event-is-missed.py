@@ -26,7 +26,10 @@ def case_across_restarts_with_nobody_watching():
         with api.open(f"/v1/events?follow=true&since={first[-1]['cursor']}") as stream:
             while len(ends(seen)) < 201:
                 seen.append(json.loads(stream.readline()))
-            rig.cli("batch", rig.sheet(["worker,task,key,tag", *(f"w,spend,L{key},L{key}" for key in keys)], "more.csv"))
+            rig.cli(
+                "batch",
+                rig.sheet(["worker,task,key,tag", *(f"w,spend,L{key},L{key}" for key in keys)], "more.csv"),
+            )
             while len(ends(seen)) < 401:
                 seen.append(json.loads(stream.readline()))
         need(ends(seen) == sorted(["B", *keys, *(f"L{key}" for key in keys)]), f"ends: {ends(seen)}")
