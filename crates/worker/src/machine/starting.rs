@@ -82,7 +82,7 @@ impl<D: Disk> Worker<D> {
         self.launch_committed()?;
         let (times, now) = (self.commits.times(), self.now);
         self.scheduler.watch_mirrors(|| self.journal.can_commit(now), times, now.tick);
-        self.space.clear_shortages();
+        self.space.begin_round();
         let mut room = None;
         loop {
             self.give_slots(&mut room)?;

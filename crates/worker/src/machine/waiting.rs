@@ -94,7 +94,10 @@ impl<D: Disk> Worker<D> {
         let mut promise = ample;
         if ample.room + inputs == Room::default() {
             let needed = self.space.small_result(name) + inline_inputs(&self.scheduler[&job]);
-            self.fits_beside_promises(needed).map_err(|why| self.with_returning(why))?;
+            let mut free = self.space.free_in_round;
+            let fits = self.fits_beside_promises(needed, &mut free);
+            self.space.free_in_round = free;
+            fits.map_err(|why| self.with_returning(why))?;
             *left = left.map(|left| left - needed);
         } else {
             // The task's queued jobs cannot start before this one, so it may use their room.
@@ -147,19 +150,24 @@ impl<D: Disk> Worker<D> {
         Room::on_disk(results.iter().sum::<u64>() - results.iter().max().unwrap_or(&0))
     }
 
-    /// For small things, which need no room of their own but must not take anybody's.
-    fn fits_beside_promises(&self, needed: Room) -> std::result::Result<(), Shortfall> {
+    /// For small things, which need no room of their own but must not take anybody's. `free` is
+    /// measured when needed.
+    fn fits_beside_promises(
+        &self,
+        needed: Room,
+        free: &mut Option<u64>,
+    ) -> std::result::Result<(), Shortfall> {
         if self.space.owed() == 0 {
             return Ok(());
         }
-        let free = self.journal.capacity().unwrap_or_default().free;
+        let free = *free.get_or_insert_with(|| self.journal.capacity().unwrap_or_default().free);
         self.space.left_for_small_things(free).take(needed)
     }
 
     /// A request's inline inputs go into the journal.
     pub(super) fn has_room_for_request(&self, request: &Request) -> bool {
         let inline = inline_room(request.inputs.as_ref());
-        inline == Room::default() || self.fits_beside_promises(inline).is_ok()
+        inline == Room::default() || self.fits_beside_promises(inline, &mut None).is_ok()
     }
 
     /// The most that a staging job's own inputs may take as files.

@@ -44,6 +44,8 @@ pub struct Space {
     pub input_bytes: HashMap<JobId, u64>,
     /// What the next job of each task lacks.
     shortages: BTreeMap<String, Obstacle>,
+    /// The disk's free bytes, once this round of starts has measured them for a small job.
+    pub free_in_round: Option<u64>,
     /// Recorded in a row while the journal was short of space.
     aliases_while_short: usize,
     /// A result is waiting for room on the mirrors.
@@ -169,8 +171,10 @@ impl Space {
         self.shortages.insert(task.into(), reason);
     }
 
-    pub fn clear_shortages(&mut self) {
+    /// Each round of starts judges the room anew.
+    pub fn begin_round(&mut self) {
         self.shortages.clear();
+        self.free_in_round = None;
     }
 
     pub fn shortage_of(&self, task: &str) -> Option<&Obstacle> {
