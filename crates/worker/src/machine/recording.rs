@@ -72,7 +72,7 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn flush_at(&self) -> Option<Duration> {
-        self.commits.flush_at(self.scheduler.has_work_in_hand())
+        self.commits.flush_at(self.scheduler.busy_gap(self.commits.times()))
     }
 
     /// Whether the next flush will make an entry of the open batch.

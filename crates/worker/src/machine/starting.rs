@@ -78,6 +78,11 @@ impl<D: Disk> Worker<D> {
         self.scheduler.patience(self.commits.times())
     }
 
+    /// Asks [`sealrun_runner::Runner::is_crowded`] now and then.
+    pub fn watch_load(&mut self, is_crowded: impl FnOnce() -> bool) {
+        self.scheduler.watch_load(is_crowded, self.now.tick);
+    }
+
     pub(super) fn start_jobs(&mut self) -> Result {
         self.launch_committed()?;
         let (times, now) = (self.commits.times(), self.now);

@@ -196,3 +196,27 @@ fn stopping_finishes_running_jobs_and_keeps_the_rest() {
     bench.restart();
     assert_eq!((bench.ending(running[0]).0, bench.runs(ahead)), (State::Succeeded, 1));
 }
+
+#[test]
+fn a_slow_sweep_shares_its_commits_on_a_crowded_machine_and_has_few_jobs_ahead() {
+    let sweep = |is_crowded| {
+        let mut bench = Bench::new();
+        let requests: Vec<_> = (0..200).map(|_| bench.request(OWNER, "echo", |_| ())).collect();
+        bench.ask_all(OWNER, requests.into_iter().map(ClientMessage::Submit).collect());
+        let mut finish = |count| {
+            for _ in 0..count {
+                bench.worker.watch_load(|| is_crowded);
+                bench.finish(bench.running[0]);
+            }
+            (bench.worker.status().journal.last_seq, bench.waiting.len())
+        };
+        // The first runs were quick, and say nothing of the waits between them.
+        let (before, _) = finish(140);
+        let (after, ahead) = finish(30);
+        finish(30);
+        (after - before, ahead)
+    };
+    let [(commits, ahead), (shared, more_ahead)] = [false, true].map(sweep);
+    assert!(commits >= 30 && ahead <= 2, "{commits} commits, {ahead} ahead");
+    assert!(shared <= 6 && more_ahead <= 14, "{shared} commits, {more_ahead} ahead");
+}

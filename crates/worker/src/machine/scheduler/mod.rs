@@ -4,6 +4,7 @@ mod faults;
 mod gate;
 mod held;
 mod job;
+mod pace;
 mod permit;
 mod policy;
 mod queue;
@@ -52,6 +53,7 @@ pub struct Scheduler {
     /// When a launch last found a slot free.
     in_use_since: Duration,
     runs: runs::RecentRuns,
+    pace: pace::Pace,
     faults: faults::Faults,
     /// Before this, a fenced copy's tasks may still be using the slots' instruments.
     starts_from: Duration,

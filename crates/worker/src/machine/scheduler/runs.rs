@@ -1,24 +1,18 @@
 //! What each task's latest runs were like.
 
-use crate::machine::{
-    commits::{CommitTimes, moving_average},
-    entry_for,
-};
+use crate::machine::{commits::CommitTimes, entry_for};
 use std::{collections::HashMap, time::Duration};
 
 /// A run under this is short. With no job ending for this long, starts made ahead are taken back.
 pub const SHORT: Duration = Duration::from_millis(250);
 /// A task is short once it has had this many short runs, while three in four of its latest are.
 const FEWEST_RUNS: u32 = 4;
-const MAX_AHEAD: usize = 1024;
 /// Up to this size, a user's short jobs start in a row, so that their outcomes share a message.
 const LIGHT_RESULT_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct RecentRuns {
     tasks: HashMap<String, Recent>,
-    /// Of short runs, as a moving average.
-    run_time: Duration,
     /// When a short job last ended.
     flowed_at: Option<Duration>,
 }
@@ -38,7 +32,6 @@ impl RecentRuns {
         recent.short = recent.short << 1 | u16::from(is_short);
         recent.long = recent.long << 1 | u16::from(!is_short);
         if is_short {
-            self.run_time = moving_average(self.run_time, ran_for, 16);
             self.flowed_at = Some(tick);
         }
     }
@@ -69,12 +62,5 @@ impl RecentRuns {
     /// Slots that are only waiting for a commit still count.
     pub fn is_flowing(&self, commits: CommitTimes, tick: Duration) -> bool {
         self.flowed_at.is_some_and(|at| tick < at + SHORT + commits.average)
-    }
-
-    /// How many jobs `slots` get through in two commits.
-    pub fn lookahead(&self, commits: CommitTimes, slots: usize) -> usize {
-        let horizon = 2 * (commits.average + commits.busy_gap());
-        let rounds = horizon.div_duration_f64(self.run_time.max(Duration::from_micros(100)));
-        ((rounds * slots as f64) as usize).min(MAX_AHEAD)
     }
 }
