@@ -1,0 +1,6 @@
+# The flood on the merged code
+
+## The questions for separate machines
+
+1. What binds the merged code there, the nodes or the machines of workers and users? On one machine the tasks take the nodes' cores, packets cannot be
+   delayed, and a small flood is batched quite differently. [The smallest cluster that can say](the-flood-without-turns.md) has 3 nodes of 4 cores and 36 generators of 8.
