@@ -66,12 +66,12 @@ fn blobs_give_way_to_entries_between_nodes_but_are_not_starved() {
     assert_eq!((net.heads(sink).len(), net.heads(mirror).len()), (16, 37));
 }
 
-/// A worker at each node sends 20 pieces a tick to both others, and each node takes what `budgets`
-/// allows. Returns which nodes then ask their parties to leave, and whether a worker is paused.
-fn flood(budgets: [usize; 3]) -> ([bool; 3], bool) {
+/// A worker at each node sends 20 pieces a tick to both others. For 3 s at a time, each node takes what
+/// a budget allows. Returns which nodes then ask their parties to leave, and whether a worker is paused.
+fn flood(spells: &[[usize; 3]]) -> ([bool; 3], bool) {
     let mut net = Net::new(3);
     let ends = [0, 1, 2].map(|node| net.serve(node, node as u8, Lane::Control));
-    for _ in 0..30 {
+    for budgets in spells.iter().flat_map(|&budgets| [budgets; 30]) {
         net.budgets.extend([0, 1, 2].map(|node| (node, 0)));
         for from in 0..3 {
             let to = [1, 2].map(|step| Route::control(address((from + step) % 3)));
@@ -87,12 +87,17 @@ fn flood(budgets: [usize; 3]) -> ([bool; 3], bool) {
 
 #[test]
 fn a_far_slower_node_pauses_nobody_and_sends_its_parties_away() {
-    assert_eq!(flood([100, 100, 4]), ([false, false, true], false));
+    assert_eq!(flood(&[[100, 100, 4]]), ([false, false, true], false));
+}
+
+#[test]
+fn a_second_slow_node_keeps_its_parties_so_that_the_last_is_not_left_with_all() {
+    assert_eq!(flood(&[[100, 100, 8], [100, 2, 8], [100, 2, 8]]).0, [false, false, true]);
 }
 
 #[test]
 fn nodes_that_are_about_equally_behind_keep_their_parties_and_slow_them_down() {
-    assert_eq!(flood([30, 24, 16]), ([false; 3], true));
+    assert_eq!(flood(&[[30, 24, 16]]), ([false; 3], true));
 }
 
 #[test]

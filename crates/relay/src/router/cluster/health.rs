@@ -34,7 +34,8 @@ impl Cluster {
         let mut stuck = Vec::new();
         for id in self.peers.iter().flat_map(Peer::outbound_lanes).flatten() {
             connections.wake_with(id, |connection| {
-                let is_straggler = connection.is_straggler();
+                // Or the next node would leave too, and the last be left with everybody.
+                let is_straggler = connection.is_straggler() && !self.is_leaving();
                 let Some(link) = connection.outbound() else { return };
                 let saved_rules = self.saved_rules;
                 let report =
