@@ -20,8 +20,9 @@ const RUSH_OUTLASTS: Duration = Duration::from_millis(500);
 /// The last backlogs' results come after the line has ended. For this long, a busy node is put down
 /// to them.
 const RESULTS_WITHIN: Duration = Duration::from_secs(10);
-/// In requests. It keeps a node of four cores busy at a round trip of 40 ms.
-const LEAST_WINDOW: u64 = 12_000;
+/// In requests. It keeps a node of four cores busy at a round trip of 40 ms, and more would only
+/// lengthen the queues in which newcomers wait.
+const LEAST_WINDOW: u64 = 8_000;
 /// An answer that takes this much longer than the quickest is a sign of queues, which may be on
 /// the workers' machines, where no node sees them.
 const PROMPT: Duration = Duration::from_millis(300);

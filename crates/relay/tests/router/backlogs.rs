@@ -12,6 +12,9 @@ use sealrun_protocol::{
 };
 use sealrun_relay::{message::Message, router::TICK};
 
+/// Twelve backlogs of this size fill the least window.
+const TWELFTH: u32 = 667;
+
 fn name(net: &mut Net, client: End, requests: u32) {
     net.command(client, LinkCommand::Backlog(requests).into());
 }
@@ -33,7 +36,7 @@ fn released(net: &mut Net, clients: &[End]) -> Vec<End> {
 #[test]
 fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 400, 600);
+    let clients = line_up(&mut net, 400, 400);
     let mut round = released(&mut net, &clients);
     assert!(round == clients[..20]);
     for expected in [30, 45] {
@@ -54,9 +57,9 @@ fn prompt_answers_widen_the_window_and_late_ones_narrow_it() {
 #[test]
 fn a_party_that_has_had_its_turn_goes_to_the_end_of_the_line() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 14, 1000);
+    let clients = line_up(&mut net, 14, TWELFTH);
     released(&mut net, &clients);
-    [0, 1000].into_iter().for_each(|size| name(&mut net, clients[0], size));
+    [0, TWELFTH].into_iter().for_each(|size| name(&mut net, clients[0], size));
     assert!(released(&mut net, &clients) == clients[12..]);
     net.close(clients[1]);
     net.run(TICK);
@@ -68,29 +71,29 @@ fn a_liar_gets_one_place_and_part_of_the_window() {
     let mut net = Net::new(1);
     let liar = line_up(&mut net, 1, u32::MAX)[0];
     let clients = line_up(&mut net, 300, 200);
-    assert_eq!(released(&mut net, &clients).len(), 55);
+    assert_eq!(released(&mut net, &clients).len(), 35);
     for _ in 0..30 {
         net.run(TICK);
         name(&mut net, liar, u32::MAX);
     }
-    assert_eq!(released(&mut net, &clients).len(), 60);
+    assert_eq!(released(&mut net, &clients).len(), 40);
     net.run(TURN_LASTS);
-    assert_eq!(released(&mut net, &clients).len(), 60);
+    assert_eq!(released(&mut net, &clients).len(), 40);
 }
 
 #[test]
 fn a_repeat_recovers_a_lost_go_ahead_and_does_not_jump_the_line() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 13, 1000);
+    let clients = line_up(&mut net, 13, TWELFTH);
     assert!(released(&mut net, &clients) == clients[..12]);
-    [clients[0], clients[12]].into_iter().for_each(|client| name(&mut net, client, 1000));
+    [clients[0], clients[12]].into_iter().for_each(|client| name(&mut net, client, TWELFTH));
     assert!(released(&mut net, &clients) == clients[..1]);
 }
 
 #[test]
 fn those_who_leave_give_up_their_places() {
     let mut net = Net::new(1);
-    let clients = line_up(&mut net, 16, 1000);
+    let clients = line_up(&mut net, 16, TWELFTH);
     released(&mut net, &clients);
     net.close(clients[12]);
     name(&mut net, clients[13], 0);
@@ -107,7 +110,7 @@ fn an_institute_with_a_long_line_takes_only_its_turns() {
         set(&mut net, 0, institute(token, &[token], None));
         let clients: Vec<_> =
             (0..count).map(|_| login(&mut net, 0, Some(token)).unwrap()).collect();
-        clients.iter().for_each(|&client| name(&mut net, client, 1000));
+        clients.iter().for_each(|&client| name(&mut net, client, TWELFTH));
         clients
     });
     net.run(TURN_LASTS);
