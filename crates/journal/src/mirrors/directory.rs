@@ -147,8 +147,10 @@ impl Directory {
             let waited = asked.saturating_sub(self.eager_since.unwrap_or(up_since));
             let pause = match (is_settled, eager) {
                 (true, false) => peers.heartbeat.saturating_mul(3),
-                // The list explains the trouble already.
-                (true, true) if self.nodes().iter().any(|node| !node.up) => peers.heartbeat / 2,
+                // A rush, or the list, explains the trouble already.
+                (true, true) if peers.is_rush || self.nodes().iter().any(|node| !node.up) => {
+                    peers.heartbeat / 2
+                }
                 _ => (waited / 4).min(peers.heartbeat),
             };
             peers.clock.reached(asked + pause.max(SHORTEST_PAUSE))

@@ -259,3 +259,17 @@ fn in_a_rush_the_witness_waits_longer_for_a_few_entries_than_for_many() {
         assert!(!lags(&mut world));
     }
 }
+
+#[test]
+fn in_a_rush_late_mirrors_are_no_reason_to_keep_asking_for_the_list() {
+    let [usually, in_a_rush] = [false, true].map(|is_rush| {
+        let (mut world, _) = with_results(3);
+        world.tell(0, LinkEvent::Rush(is_rush));
+        world.nodes.iter_mut().for_each(|node| node.queueing = 60 * SECOND);
+        world.lists = 0;
+        world.write(0, b"late");
+        world.run_for(6 * SECOND);
+        world.lists
+    });
+    assert!(usually > 4 && in_a_rush <= 2, "{usually} and {in_a_rush}");
+}

@@ -45,6 +45,8 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Data bytes that copies have sent, counted once for each datagram.
     pub uplink_bytes: usize,
+    /// How often the relay was asked for its list.
+    pub lists: usize,
     /// The results among them.
     pub uplink_results: usize,
     /// Real time spent inside journals, on anything but opening and reading them.
@@ -97,6 +99,7 @@ impl World {
             loss_percent: 0,
             cuts: BTreeSet::new(),
             uplink_bytes: 0,
+            lists: 0,
             uplink_results: 0,
             busy: Duration::ZERO,
             events: BTreeMap::new(),

@@ -39,6 +39,9 @@ const SPARES_PACE: Duration = Duration::from_millis(250);
 const MAX_ROUNDS: usize = 32;
 /// Between the beginnings of two rounds, whose signatures share a thread with the commits.
 const PACE: Duration = Duration::from_millis(5);
+/// Nodes that come back survey every worker, just as those bring their backlogs. Any party can keep
+/// a rush going, so it must not stop the rounds.
+const PACE_IN_A_RUSH: Duration = Duration::from_millis(50);
 
 pub struct Surveyor {
     own: Address,
@@ -48,6 +51,7 @@ pub struct Surveyor {
     due: BTreeSet<(Duration, Address)>,
     rounds: BTreeMap<Address, Round>,
     begin_at: Duration,
+    is_rush: bool,
     /// The last turn that was given to a round for spare copies.
     spares_at: Duration,
     reading: Option<Reading>,
@@ -87,9 +91,9 @@ pub struct Output {
 
 impl Surveyor {
     pub fn new(own: Address, lost: Vec<Address>, rng: Rng) -> Self {
-        let (workers, due, rounds, begin_at, spares_at, reading) = Default::default();
+        let (workers, due, rounds, begin_at, is_rush, spares_at, reading) = Default::default();
         let peers = Peers::new(lost);
-        Self { own, peers, workers, due, rounds, begin_at, spares_at, reading, rng }
+        Self { own, peers, workers, due, rounds, begin_at, is_rush, spares_at, reading, rng }
     }
 
     /// What was known of the worker's copies no longer holds.
@@ -132,6 +136,9 @@ impl Surveyor {
     }
 
     pub fn handle_link(&mut self, event: &LinkEvent, now: Duration) {
+        if let LinkEvent::Rush(is_on) = event {
+            self.is_rush = *is_on;
+        }
         let nodes = self.peers.handle_link(event);
         if !nodes.is_empty() {
             let touched = self.workers.iter().filter(|(_, it)| it.seats.is_on_any(&nodes));
@@ -143,7 +150,7 @@ impl Surveyor {
     /// A worker whose turn it is. Call [`Self::begin`] or [`Self::forget`] for it.
     pub fn poll_due(&mut self, now: Duration) -> Option<Address> {
         self.next_begins_at().filter(|&at| at <= now)?;
-        self.begin_at = now + PACE;
+        self.begin_at = now + if self.is_rush { PACE_IN_A_RUSH } else { PACE };
         self.due.pop_first().map(|(_, worker)| worker)
     }
 
@@ -294,4 +301,15 @@ impl Surveyor {
         let (at, _) = self.due.first().filter(|_| self.rounds.len() < MAX_ROUNDS)?;
         Some(self.begin_at.max(*at))
     }
+}
+
+#[test]
+fn a_rush_slows_the_rounds_and_does_not_stop_them() {
+    let mut surveyor = Surveyor::new(Address([0; 32]), Vec::new(), Rng::seeded(1));
+    (1..=255).for_each(|name| surveyor.doubt(Address([name; 32]), Duration::ZERO));
+    let begun = [(true, GRACE), (false, 2 * GRACE)].map(|(is_rush, from)| {
+        surveyor.handle_link(&LinkEvent::Rush(is_rush), from);
+        (0..1000).filter_map(|ms| surveyor.poll_due(from + Duration::from_millis(ms))).count()
+    });
+    assert_eq!(begun, [20, 200]);
 }

@@ -200,6 +200,7 @@ impl World {
     fn drain_copy(&mut self, copy: usize) {
         while let Some(command) = self.journal(copy).poll_command() {
             let LinkCommand::Send(Datagram { to, data }) = command else {
+                self.lists += usize::from(command == LinkCommand::ListMirrors);
                 // As on a real node, the forgotten are named with every list.
                 let forgotten = (0..self.nodes.len()).filter(|&node| self.nodes[node].forgotten);
                 let names: Vec<_> = forgotten.map(|node| format!("node{node}")).collect();
