@@ -16,4 +16,5 @@ over 5 minutes too late, it waits and says so. It is sent once the worker must r
 **Cost.** One more round trip for such a request. It also waits while the worker's time is over 5 minutes behind. Two stories that date requests from an old card now give their client a boot to go by,
 and the simulator's user cancels a request that is held like this, but only after a clock has been wrong.
 
-**Tests.** `testing/regressions/client/a-clock-that-jumps-across-a-reboot-stretches-a-deadline.py`, and the mutants `a-guessed-deadline-is-not-checked` and `a-guessed-deadline-waits-for-the-worker-itself`.
+**Tests.** `testing/regressions/client/a-clock-that-jumps-across-a-reboot-stretches-a-deadline.py`, and the mutant `a-guessed-deadline-is-not-checked`.
+A mutant that does not ask the mirrors for the time survived, since the story's search for deposits asks them too. So no test needs that question.
