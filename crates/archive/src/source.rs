@@ -73,16 +73,36 @@ impl Source {
     /// Takes at most `limit` bytes of contents. What can never be packed is named in the note. A
     /// fault that may pass is an error, so that nothing is left out for it.
     pub fn survey(root: &Path, limit: u64) -> Result<Self, Error> {
-        Self::walk(root, limit, false)
+        Self::walk(root, limit, false, None)
     }
 
     /// Likewise, for a folder that has not got back all that it released. Copies fill holes in, so
     /// each file with a block of zeros is left out.
     pub fn survey_without_holes(root: &Path, limit: u64) -> Result<Self, Error> {
-        Self::walk(root, limit, true)
+        Self::walk(root, limit, true, None)
     }
 
-    fn walk(root: &Path, limit: u64, is_hollow: bool) -> Result<Self, Error> {
+    /// The archive that the folder would make with these as its `stdout` and `stderr`. `None` if that
+    /// would be longer than `most`, or would leave anything out.
+    pub fn pack_small(
+        root: &Path,
+        streams: [&[u8]; 2],
+        most: u64,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let source = Self::walk(root, most, false, Some(streams.map(|it| it.len() as u64)))?;
+        if source.note.is_some() || source.manifest.len() > most {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; source.manifest.len() as usize];
+        source.read_beside(&streams, &mut bytes, 0).map(|()| Some(bytes))
+    }
+
+    fn walk(
+        root: &Path,
+        limit: u64,
+        is_hollow: bool,
+        streams: Option<[u64; 2]>,
+    ) -> Result<Self, Error> {
         let folder = Folder::open(root).at(root)?;
         let mut walk = Walk {
             found: Vec::new(),
@@ -94,7 +114,7 @@ impl Source {
             outer_links: Names::default(),
             specials: Names::default(),
         };
-        let streams = walk.streams(&folder).at(root)?;
+        let streams = streams.map_or_else(|| walk.streams(&folder), Ok).at(root)?;
         match folder.folder(b"out") {
             Ok(out) => walk.tree(&out).at(root)?,
             Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -154,9 +174,18 @@ impl Source {
     }
 
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.read_beside(&[], bytes, offset)
+    }
+
+    /// The first members are those `in_memory`.
+    fn read_beside(&self, in_memory: &[&[u8]], bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         let folder = Folder::open(&self.root).at(&self.root)?;
         // Fresh output is still in the page cache, so these reads are not direct.
         self.manifest.assemble(bytes, offset, |member, part, offset| {
+            if let Some(held) = in_memory.get(member) {
+                part.copy_from_slice(&held[offset as usize..][..part.len()]);
+                return Ok(());
+            }
             let path = self.path(member);
             let read = folder.read(&path).and_then(|file| file.read_exact_at(part, offset));
             read.at(self.root.join(OsStr::from_bytes(&path)))

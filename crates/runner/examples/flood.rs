@@ -16,6 +16,7 @@ use std::{env, fs, thread};
 
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
+use sealrun_archive::Inline;
 use sealrun_protocol::JobId;
 use sealrun_runner::{Config, End, Output, Runner, Siblings, Task};
 
@@ -122,6 +123,9 @@ fn worker(options: &Options, dir: &Path, share: usize) -> io::Result<()> {
         assert_eq!(finished.end, End::Exited(0));
         let stdout = match finished.output {
             Output::Memory { stdout, .. } => stdout,
+            Output::Packed(archive) => {
+                Inline::read(&archive).map_err(io::Error::other)?.stdout.into()
+            }
             Output::Folder(folder) => fs::read(folder.join("stdout"))?,
         };
         assert_eq!(stdout.len(), RESULT_BYTES);

@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Component, Path, PathBuf};
 
+use sealrun_archive::Source;
 use sealrun_protocol::JobId;
 
 use crate::folders::{self, Folders, HOME, INPUTS, OUT, STAMP, TMP, if_present};
@@ -24,7 +25,16 @@ pub enum Scratch {
     Keep,
 }
 
+/// Lets a small result go to the worker in memory, which spares it a folder and every wait for the disk.
+pub struct Packing<'a> {
+    pub logs: [&'a [u8]; 2],
+    pub most_bytes: u64,
+}
+
 pub struct Collection<'a> {
+    pub packing: Option<Packing<'a>>,
+    /// The result, if it was packed. Its files are then still in the workspace.
+    pub packed: Option<Vec<u8>>,
     folders: &'a Folders,
     job: JobId,
     workspace: &'a Path,
@@ -43,7 +53,7 @@ impl<'a> Collection<'a> {
         remarks: &'a mut Remarks,
     ) -> Self {
         let (out, elsewhere) = (workspace.join(OUT), format!("elsewhere-{job:.8}"));
-        Self { folders, job, workspace, out, elsewhere, remarks }
+        Self { packing: None, packed: None, folders, job, workspace, out, elsewhere, remarks }
     }
 
     /// Returns the bytes in the files. An error may pass, and another run then carries on.
@@ -77,12 +87,24 @@ impl<'a> Collection<'a> {
         for (part, variable) in [(HOME, "HOME"), (TMP, "TMPDIR")] {
             self.settle_scratch(part, variable, scratch)?;
         }
-        if fs::remove_dir(&self.out).is_err() && !folders::names_in(&self.out)?.is_empty() {
+        if fs::remove_dir(&self.out).is_err()
+            && !folders::names_in(&self.out)?.is_empty()
+            && !self.pack(bytes)
+        {
             folders::make_dir(&self.folders.job(self.job))?;
             fs::rename(&self.out, self.folders.job(self.job).join(OUT))?;
         }
         let _ = fs::remove_file(list);
         Ok(bytes)
+    }
+
+    /// Returns whether it did. Whatever is amiss is for the worker to judge, from a folder.
+    fn pack(&mut self, bytes: u64) -> bool {
+        let fits = |it: &&Packing| bytes <= it.most_bytes && !self.remarks.incomplete;
+        self.packed = self.packing.as_ref().filter(fits).and_then(|it| {
+            Source::pack_small(self.workspace, it.logs, it.most_bytes).ok().flatten()
+        });
+        self.packed.is_some()
     }
 
     /// Moves a part of the workspace into the result.
@@ -224,11 +246,14 @@ impl<'a> Collection<'a> {
     }
 }
 
-/// Deletes `HOME` and `TMPDIR` after a collection, and the workspace if that was all.
-pub fn remove_scratch(workspace: &Path) {
+/// Deletes `HOME` and `TMPDIR` after a collection, and the workspace if that was all. The files of a
+/// result that `is_packed` go too.
+pub fn remove_scratch(workspace: &Path, is_packed: bool) {
     if fs::symlink_metadata(workspace).is_ok_and(|meta| meta.is_dir()) {
         // What cannot be deleted is found and reported when the slot is cleared.
-        [HOME, TMP, STAMP].iter().for_each(|part| _ = os::remove_tree(&workspace.join(part)));
+        for part in [HOME, TMP, STAMP].into_iter().chain(is_packed.then_some(OUT)) {
+            let _ = os::remove_tree(&workspace.join(part));
+        }
         let _ = fs::remove_dir(workspace);
     }
 }

@@ -118,7 +118,7 @@ impl Draft {
             let Finished { job, end, output, .. } = &exit.finished;
             if *end == End::Lost {
                 let _ = files.keep_logs(&exit.finished);
-            } else if matches!(output, Output::Memory { .. })
+            } else if matches!(output, Output::Memory { .. } | Output::Packed(_))
                 // Not tried again: after a failed sync, the next may succeed with the data lost.
                 || exit.fingerprint.is_some() && files.sync(*job).is_ok()
             {

@@ -11,6 +11,7 @@ use crate::{Output, os};
 
 /// The most that a short job's logs may hold, together, without touching the disk.
 pub const MEMORY_BYTES: usize = 64 * 1024;
+const _: () = assert!(MEMORY_BYTES < sealrun_protocol::limits::MAX_INLINE_BYTES);
 const READ_BYTES: usize = 64 * 1024;
 const STREAMS: [Stream; 2] = [Stream::Stdout, Stream::Stderr];
 
@@ -43,6 +44,10 @@ impl Logs {
 
     pub fn unsaved_bytes(&self) -> usize {
         self.unsaved.iter().map(Vec::len).sum()
+    }
+
+    pub fn unsaved(&self) -> [&[u8]; 2] {
+        self.unsaved.each_ref().map(Vec::as_slice)
     }
 
     pub fn is_on_disk(&self) -> bool {

@@ -22,6 +22,7 @@ pub fn trials() -> Vec<Trial> {
         a_running_job_is_adopted_and_keeps_its_slot,
         a_job_that_ends_meanwhile_leaves_its_exit_and_no_shim,
         an_end_is_kept_until_it_is_acknowledged,
+        a_packed_result_outlives_its_worker_whether_or_not_it_is_adopted,
         only_the_named_supervisor_hands_a_start_back,
         a_damaged_handover_or_a_dead_shim_hands_nothing_back,
         a_killed_workers_task_runs_on_until_nobody_adopts_it,
@@ -136,6 +137,27 @@ fn an_end_is_kept_until_it_is_acknowledged() {
     }
     assert_eq!(rig.runner.leftovers(), [job(0)]);
     assert_eq!(rig::logs(&rig.runner.try_salvage(job(0)).unwrap()).0, "0\n");
+}
+
+fn a_packed_result_outlives_its_worker_whether_or_not_it_is_adopted() {
+    for is_adopted in [true, false] {
+        let top = rig::new_lab();
+        let rig = runner(top.path(), 1);
+        let script = "echo out; mkdir d; echo 1 >d/x; echo 2 >stdout; touch -d @1 stdout";
+        let (first, done) = (rig.runner.id(), rig.packed(script));
+        drop(rig);
+        await_shims(top.path());
+        let rig = runner(top.path(), 1);
+        let adoptee = Adoptee { job: done.job, supervisor: Some(first), may_requeue: true };
+        rig.runner.adopt(Vec::from_iter(is_adopted.then_some(adoptee)));
+        if is_adopted {
+            assert_eq!(rig.next(), done);
+        } else {
+            until(|| rig.runner.has_started(done.job));
+            let kept = rig.runner.try_salvage(done.job).unwrap();
+            assert_eq!(rig::archive(&kept), rig::archive(&done.output));
+        }
+    }
 }
 
 fn only_the_named_supervisor_hands_a_start_back() {

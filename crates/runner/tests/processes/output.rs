@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use sealrun_runner::{End, Finished, Output, Remarks, Task};
+use sealrun_runner::{End, Finished, Output, Remarks};
 
 use crate::rig::{self, Rig, STUBBORN, alive, job, until};
 
@@ -22,6 +22,8 @@ pub fn trials() -> Vec<libtest_mimic::Trial> {
         a_folder_that_a_service_holds_is_never_handed_on,
         no_folder_serves_two_jobs,
         a_sweep_leaves_no_folder_and_misses_no_file,
+        a_packed_result_is_the_one_that_a_folder_would_give,
+        only_a_small_whole_result_that_can_be_made_again_is_packed,
         slots_are_spread_over_a_disk_that_can,
         home_and_scratch_are_private_and_no_part_of_the_result,
         a_reagents_scratch_is_kept,
@@ -235,21 +237,43 @@ fn no_folder_serves_two_jobs() {
 
 fn a_sweep_leaves_no_folder_and_misses_no_file() {
     let rig = Rig::new(1);
-    let script = "ls ../.. | wc -l; ls /proc/self/fd | wc -l; case $0 in *7) echo $0 >file;; esac";
-    let task = format!("command = ['sh', '-c', {script:?}, '{{n}}']\nparams.n.type = 'int'");
-    let task: Task = toml::from_str(&task).unwrap();
-    for n in 0..100 {
-        let mut launch = task.launch(job(n), &[("n".into(), n.to_string())].into()).unwrap();
-        launch.yields = true;
-        rig.runner.launch(launch);
-    }
+    let look = "ls ../.. | wc -l; ls /proc/self/fd | wc -l";
+    (0..100)
+        .for_each(|n| rig.sweep(n, &format!("{look}; case {n} in *7) echo {n} >file;; esac"), ""));
     for n in 0..100 {
         let done = rig.next();
         assert_eq!((&done.end, rig::logs(&done.output).0.as_str()), (&End::Exited(0), "1\n4\n"));
-        match done.output {
-            Output::Memory { .. } => assert_ne!(n % 10, 7),
-            _ => assert_eq!(fs::read_to_string(out(&done).join("file")).unwrap(), format!("{n}\n")),
-        }
+        assert!(n % 10 != 7 || rig::archive(&done.output).ends_with(format!("\n{n}\n").as_bytes()));
+    }
+    assert!(!rig.runner.folder().join("left").exists());
+}
+
+fn a_packed_result_is_the_one_that_a_folder_would_give() {
+    let rig = Rig::new(1);
+    let script = "echo out; echo err >&2; mkdir -p a/b empty; echo 1 >a/b/x; echo 2 >stdout; \
+        echo 3 >run; chmod +x run; ln -s $PWD/a/b/x link; ln run twin; echo 4 >$TMPDIR/scratch; \
+        touch -d @1 stdout; touch -d @2 run; exit 3";
+    let (usual, packed) = (rig.run(1, script, ""), rig.packed(script));
+    assert_eq!(rig::archive(&packed.output), rig::archive(&usual.output));
+    assert_eq!((packed.end, packed.remarks), (usual.end, usual.remarks));
+    assert!(!rig.runner.leftovers().contains(&packed.job));
+}
+
+fn only_a_small_whole_result_that_can_be_made_again_is_packed() {
+    let rig = Rig::new(1);
+    let cases = [
+        ("echo 1 >a", "require_key = true"),
+        ("echo 1 >a", "outputs = ['b']"),
+        ("echo 1 >a; kill -9 $$", ""),
+        ("echo 1 >a; mkfifo b", ""),
+        ("echo 1 >a; ln -s /etc b", ""),
+        ("echo 1 >a; head -c 70000 /dev/zero >b", ""),
+        ("echo 1 >a; head -c 40000 /dev/zero | tee b", ""),
+        ("echo 1 >a; head -c 600 /dev/zero | tee b", "max_output = '1000 B'"),
+    ];
+    for (n, (script, settings)) in (0..).zip(cases) {
+        rig.sweep(n, script, settings);
+        assert_eq!(fs::read(out(&rig.next()).join("a")).unwrap(), b"1\n", "{script}");
     }
 }
 

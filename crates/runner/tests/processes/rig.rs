@@ -76,10 +76,31 @@ impl Rig {
         self.runner.launch(task.launch(job(number), &params).unwrap());
     }
 
-    pub fn script(&self, number: u32, script: &str, settings: &str) {
+    fn task(&self, script: &str, settings: &str) -> String {
         let env = format!("env.TOP = {:?}\nenv.LAB = {:?}", self.top(), self.lab());
-        let task = format!("command = ['sh', '-c', {script:?}]\n{env}\n{settings}");
-        self.launch(number, &task, &[]);
+        format!("command = ['sh', '-c', {script:?}]\n{env}\n{settings}")
+    }
+
+    pub fn script(&self, number: u32, script: &str, settings: &str) {
+        self.launch(number, &self.task(script, settings), &[]);
+    }
+
+    /// As a job that was started ahead.
+    pub fn sweep(&self, number: u32, script: &str, settings: &str) {
+        let task: Task = toml::from_str(&self.task(script, settings)).unwrap();
+        let mut launch = task.launch(job(number), &[].into()).unwrap();
+        launch.yields = true;
+        self.runner.launch(launch);
+    }
+
+    /// Runs it under new numbers until it has been quick enough to be packed.
+    pub fn packed(&self, script: &str) -> Finished {
+        let run = |number| {
+            self.sweep(number, script, "");
+            self.next()
+        };
+        let done = (1000..1100).map(run).find(|it| matches!(it.output, Output::Packed(_)));
+        done.expect("some run is packed")
     }
 
     pub fn next(&self) -> Finished {
@@ -158,16 +179,30 @@ pub fn job(number: u32) -> JobId {
 pub fn folder(output: &Output) -> PathBuf {
     match output {
         Output::Folder(path) => path.clone(),
-        Output::Memory { .. } => panic!("expected a folder: {:?}", logs(output)),
+        _ => panic!("expected a folder: {:?}", logs(output)),
     }
 }
 
 pub fn logs(output: &Output) -> (String, String) {
     let [stdout, stderr] = match output {
         Output::Memory { stdout, stderr } => [stdout.clone(), stderr.clone()],
+        Output::Packed(archive) => {
+            let archive = sealrun_archive::Inline::read(archive).unwrap();
+            [archive.stdout.into(), archive.stderr.into()]
+        }
         Output::Folder(path) => ["stdout", "stderr"].map(|log| fs::read(path.join(log)).unwrap()),
     };
     (String::from_utf8(stdout).unwrap(), String::from_utf8(stderr).unwrap())
+}
+
+/// What a worker would deliver, if that is small.
+pub fn archive(output: &Output) -> Vec<u8> {
+    if let Output::Packed(archive) = output {
+        return archive.clone();
+    }
+    let source = sealrun_archive::Source::survey(&folder(output), u64::MAX).unwrap();
+    let mut bytes = vec![0; source.manifest.len() as usize];
+    source.read_at(&mut bytes, 0).map(|()| bytes).unwrap()
 }
 
 pub fn until(condition: impl Fn() -> bool) {

@@ -237,7 +237,7 @@ impl Folders {
     fn folder(&self, job: JobId) -> io::Result<Option<PathBuf>> {
         Ok(match self.runner.try_salvage(job)? {
             Output::Folder(folder) => Some(folder),
-            Output::Memory { .. } => None,
+            Output::Memory { .. } | Output::Packed(_) => None,
         })
     }
 
