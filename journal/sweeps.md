@@ -18,6 +18,9 @@ The hard part is to tell a broken machine from a bad sheet. Only the last option
 
 A trial job goes out only when every other member is full. By time alone, a user who sends one job every ten minutes would lose each of them.
 
+With ten members of four slots on one machine, runs of 0.2 s and one member that failed at once, 8 of 1,000 rows failed in each of three runs.
+`--retry-failed` then made just those 8 jobs, and all succeeded. It was not tried on 40 machines again.
+
 ## Abandoning a job
 
 `--abandon` is a third reach of a set of cancels. So it is saved in the home, can be left, and outlasts a restart of the pool, with no new record.
