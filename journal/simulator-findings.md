@@ -174,7 +174,7 @@ A model traced these. Eight showed four bugs, none of which was in a release.
 | 52004706, 52019866, 52036926 | [A tree's folder was kept with holes.](bugs/a-trees-folder-is-kept-with-holes.md) | The holes are filled first. |
 | 52007350, 52037564 | A left set of cancels was read after its member had been given an answer that needs no record. The worker waited a week for that request, and held every job with its key. | Such an answer to a keyed request is now noted in the journal. Memory alone would not do, since a left set can follow a restart. A timeout would let a cancelled job start. |
 | 52008511, 52017294 | A step named one source that was only left, and one that its worker had forgotten. Both permits took the left one's deadline, so the refusal took a week. | Each permit has only its own sources' deadline, and left sources form groups of their own. |
-| 52009836 | A request was saved although a withdrawn twin stood for it, since the two named their old job in different ways. The check before sending then withheld it for good. | The command answers with the twin, as it does for the same way. |
+| 52009836 | A request was saved although a withdrawn twin stood for it, since the two named their old job in different ways. The check before sending then withheld it for good. | The command answers with the twin, as it does for the same way. Seed 61006076 later showed that this must hold while the twin is still open, too. |
 
 In the other six, the story asked for something that the manual does not promise.
 

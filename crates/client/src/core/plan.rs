@@ -270,10 +270,11 @@ impl Core {
                     let is_outdated = request.action == Action::CancelKey || self.is_outdated(*job);
                     !(is_followed || again && is_outdated)
                 };
-                // A new request would be withheld for good, whatever its way of replacing.
-                let stands = |job: &JobId| {
-                    is_current(job) || self.book.job(*job).is_some_and(Entry::is_withdrawn)
-                };
+                // A new request would only be withheld, perhaps for good, whatever its way of replacing.
+                let is_twin =
+                    |it: &Entry| it.is_withdrawn() || it.cancel && request.replaced().is_some();
+                let stands =
+                    |job: &JobId| is_current(job) || self.book.job(*job).is_some_and(is_twin);
                 planned.get(&name).copied().or_else(|| known().filter(serves).filter(stands))
             }) {
                 self.check_readers(&request, job, planned_readers.get(&job)).map_err(fail)?;

@@ -269,6 +269,7 @@ mod scripted {
         story.world.switch_off(Who::Copy(0));
         let job = story.world.submit(0, vec![asking(Replaces::First(old, digest))])[0];
         story.world.cancel(0, job);
+        assert_eq!(story.world.submit(0, vec![asking(Replaces::Any(old, digest))]), [job]);
         story.world.switch_on(Who::Copy(0));
         story.calm()?;
         assert!(story.own_entry(job).is_withdrawn());
