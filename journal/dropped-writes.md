@@ -39,5 +39,7 @@ file fails once that file is gone, so now the disk is asked after every job that
 **Cost.** With a probe, a job without files makes two calls of `fsync` on it, in place of opening and closing its folder. A short job with
 files waits until the disk has taken them, so a large result that was made within 5 s is now written twice. Without a probe, it waits for `syncfs`.
 
+A sweep's small result is now [read by the shim](what-a-start-costs.md#jobs-with-small-files) before the question, so it is not written out.
+
 **What is left.** Without a probe, a job that ends within 0.1 s and leaves no file is not asked about. To go wrong, a file would have to be
 written out, dropped, forgotten, read back and deleted in that time.

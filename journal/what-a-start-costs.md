@@ -75,9 +75,39 @@ It would also keep gigabytes of blocks and the kernel's memory for a flood, and 
 - **The device takes about 40,000 discards a second**, so a machine with this disk cannot keep up more than 10,000 jobs a second, however many cores it has. A file system with a journal gathers its discards, and was not measured.
 - With the spawn and the rest of the shim, that is about 1.3 ms before the worker has done anything. So the budget cannot be met while each job has four folders on this disk.
 
+The rate over a million jobs was not measured. Each slot leaves a few freed inodes behind every second, so the search grows for some minutes, and a long flood may lose a part of the gain.
+
+## Jobs with small files
+
+The bench's task only prints, but most real ones leave a file. A trace showed what one file of a few bytes added: a folder and two log files, a sync of the log, a write-out of the file,
+and three more walks. The worker then read and deleted all that on a thread. The job cost about twice as much.
+
+| Option | Verdict |
+|---|---|
+| Write the log out, and spare it the sync. | Not built. It would weaken the check of logs, and leaves the rest. |
+| Send each file's name and bytes to the worker. | Not built. It would repeat the archive's rules on links, modes and times. |
+| **The shim makes the archive, with the worker's own code.** | Chosen. The worker takes it as it takes small logs, and the files are deleted after the report. |
+
+The collection is unchanged up to its last step, and the disk is still asked about dropped writes after the read. Anything that would need a note goes the old way, and so does a result of over 64 KiB.
+If both the shim and the worker die, nothing is left to salvage. So it is done only for a job that was started ahead and ended within a second, and never for a reagent.
+
+These are runs of `bench/short_jobs.py --jobs 1000`, in turn. **The machine had a load of about 140**, so the rates are rough, and other changes of that hour lie between the two builds.
+
+| The job has | Jobs/s before | After | CPU of worker, shim and task before, ms | After |
+|---|---|---|---|---|
+| No files | 267, 441, 567 | 365, 514, 518 | 2.99, 2.70, 2.31 | 3.02, 2.19, 2.39 |
+| A small result | 197, 223, 193 | 405, 429, 475 | 5.20, 5.68, 6.41 | 3.23, 2.73, 2.91 |
+| A small input too | 21, 122, 125 | 202, 190, 210 | 10.70, 11.80, 11.66 | 6.86, 6.60, 6.51 |
+
+The run at 21 was not traced. **A small input is now the dearest part.** The worker unpacks it as it would a download, with a staging folder and three syncs. The file's sync guards against a write that
+is dropped before the job starts, so we left that alone. A shim that wrote small inputs itself, after clearing its probe, would need none of them.
+
 ## Commits before tasks
 
 A flood's longest stalls were [waits for a core](starved-threads.md). A worker's loop, its syncs and its runner thread now take `nice -10` where they may, as a node does.
 
 `Nice=-10` in the unit would have raised every thread. The sealing of a large result would then outrank a task that drives an instrument, and a shim could not tell that value from one that the owner meant for tasks.
 So the unit only grants the right, and each of those threads sets `SCHED_RESET_ON_FORK`. Whatever it starts has the usual priority.
+
+A starting worker still waits for its first shim, which proves that the sandbox and the disk can be used before any job is accepted. That shim now answers before it mounts its probe, which was the part
+that waited for discards. This was not timed.
