@@ -1,10 +1,11 @@
 //! Nodes that return with their disks, after they were forgotten or declared dead.
 
-use super::{DAY, HOUR, WORKER, witnesses::SECOND};
+use super::{DAY, HOUR, TASKS, WORKER, witnesses::SECOND};
 use crate::{
     Violation,
+    dice::Dice,
     story::Story,
-    world::{CLIENTS, Site, Stop, Who},
+    world::{CLIENTS, Site, Stop, Who, World},
 };
 use sealrun_client::core::Draft;
 use sealrun_protocol::{JobId, mailbox::Name, message::ClientMessage};
@@ -34,10 +35,11 @@ fn two_nodes_that_return_from_an_outage_serve_what_all_three_held() -> Result<()
 #[test]
 fn a_worker_that_stops_leaves_its_last_result_ready_for_an_outage() -> Result<(), Violation> {
     let mut story = Story::settled(0)?;
+    // The stop's own proof needs only the other two.
+    story.world.nodes[2].lag = SECOND / 5;
     let jobs = story.leave_one_result()?;
     story.world.stop_gently(0);
-    story
-        .step_until(|it| it.world.copies[0].as_ref().is_some_and(|it| it.stop_verdict.is_some()))?;
+    story.step_until(|it| it.world.status(0).is_none())?;
     story.world.switch_off(WORKER);
     story.end_an_outage_without(2);
     assert!(story.are_outcomes_served(&jobs)?);
@@ -48,12 +50,15 @@ fn a_worker_that_stops_leaves_its_last_result_ready_for_an_outage() -> Result<()
 fn a_keyed_result_is_on_the_mirrors_when_its_user_hears_of_it() -> Result<(), Violation> {
     for seed in 0..8 {
         let mut story = Story::settled(seed)?;
+        story.world.nodes.iter_mut().for_each(|node| node.lag = SECOND / 20);
         let jobs = story.leave_one_result()?;
         // Whatever is still on its way to them is lost.
         story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::MAX);
         story.world.switch_off(WORKER);
         story.world.run_for(SECOND)?;
-        story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::ZERO);
+        for node in &mut story.world.nodes {
+            (node.deaf_until, node.lag) = Default::default();
+        }
         assert!(story.are_outcomes_served(&jobs)?);
     }
     Ok(())
@@ -62,8 +67,10 @@ fn a_keyed_result_is_on_the_mirrors_when_its_user_hears_of_it() -> Result<(), Vi
 /// The worker went on in a new epoch, and may have signed other outcomes than they hold.
 #[test]
 fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
-    for hear_of_it in [false, true] {
-        let (mut story, jobs) = Story::with_deposits(Third::Unheard)?;
+    for (third, hear_of_it) in
+        [(Third::Unheard, false), (Third::Unheard, true), (Third::Holds, true)]
+    {
+        let (mut story, jobs) = Story::with_deposits(third)?;
         let world = &mut story.world;
         world.epoch_may_change = true;
         for gone in [0, 1] {
@@ -82,6 +89,28 @@ fn forgotten_nodes_that_return_serve_no_outcome() -> Result<(), Violation> {
         world.switch_off(Who::Node(2));
         assert!(!story.are_outcomes_served(&jobs)?);
     }
+    Ok(())
+}
+
+/// It has no fellow member to ask, so only its node's standing can stop it.
+#[test]
+fn a_sole_mirror_that_may_be_forgotten_serves_no_outcome() -> Result<(), Violation> {
+    let mut story = Story::new(World::new(Dice::new(0), 2, format!("slots = 1\n{TASKS}")), false);
+    story.calm()?;
+    let jobs = story.leave_one_result()?;
+    story.world.switch_off(WORKER);
+    assert!(story.are_outcomes_served(&jobs)?);
+    let sole = usize::from(story.world.nodes[0].usage()[0] == 0);
+    story.world.switch_off(Who::Node(1 - sole));
+    story.world.stop(Who::Node(sole), Stop::Kill);
+    assert!(!story.are_outcomes_served(&jobs)?);
+    story.world.switch_on(Who::Node(1 - sole));
+    assert!(story.are_outcomes_served(&jobs)?);
+    story.world.switch_off(Who::Node(sole));
+    story.world.run_for(30 * SECOND)?;
+    story.world.forget(1 - sole, sole);
+    story.world.switch_on(Who::Node(sole));
+    assert!(!story.are_outcomes_served(&jobs)?);
     Ok(())
 }
 
