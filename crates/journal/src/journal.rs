@@ -26,6 +26,9 @@ use sealrun_protocol::{
 use sealrun_storage::Disk;
 use std::{sync::Arc, time::Duration};
 
+/// A member that has been silent for less may only be slow.
+const HICCUP: Duration = Duration::from_secs(2);
+
 /// The replicated log. After any call, drain [`Self::poll_command`] and ask [`Self::poll_timeout`].
 ///
 /// The journal may add entries of its own in any call that takes `&mut self`.
@@ -203,13 +206,17 @@ impl<D: Disk> Journal<D> {
         self.committed
     }
 
-    /// The last committed entry that every member has. `None` if one is silent, or if every
+    /// The last committed entry that every member has. `None` if one stays silent, or if every
     /// commit needs them all anyway.
     pub fn held_by_all(&self) -> Option<u64> {
         let (Role::Leader(leader), Some(manifest)) = (&self.role, self.log.manifest()) else {
             return None;
         };
-        let answers = |member: &Member| !self.mirrors.peers.is_silent(member.address);
+        let peers = &self.mirrors.peers;
+        let answers = |member: &Member| {
+            let silent_since = peers.get(member.address).and_then(|peer| peer.silent_since);
+            silent_since.is_none_or(|since| peers.clock.now() < since + HICCUP)
+        };
         let count = manifest.members.len();
         (quorum::size(count) < count && manifest.members.iter().all(answers))
             .then(|| leader.held_by_all(manifest, &self.mirrors).min(self.committed))
