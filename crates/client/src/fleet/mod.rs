@@ -498,7 +498,7 @@ async fn settle(link: &Link, replica: &mut Replica, patience: Duration) -> Resul
         if Now::system().tick >= give_up_at {
             let full = "most of the relay's mirrors did not answer, have no room, or have rebooted and wait \
                 for a node that is down";
-            return Err(offline.unwrap_or(full.into()));
+            return Err(offline.unwrap_or(full.to_owned() + &replica.note_of_nodes()));
         }
         while let Some(command) = replica.poll_command() {
             link.send(command);

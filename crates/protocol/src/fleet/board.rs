@@ -19,6 +19,8 @@ pub(super) struct Board {
     pub bulletins: BTreeMap<Hash, Bulletin>,
     /// Each mirror's address if that is known, and whether it is up.
     mirrors: Vec<(Option<Address>, bool)>,
+    /// The nodes that the relay lists as down.
+    pub down: Vec<String>,
     round: Option<Round>,
     commands: VecDeque<LinkCommand>,
     rng: Rng,
@@ -37,8 +39,8 @@ struct Round {
 
 impl Board {
     pub fn new(fleet: Address, rng: Rng) -> Self {
-        let (bulletins, mirrors, commands) = Default::default();
-        Self { fleet, bulletins, mirrors, round: None, commands, rng }
+        let (bulletins, mirrors, down, commands) = Default::default();
+        Self { fleet, bulletins, mirrors, down, round: None, commands, rng }
     }
 
     /// Begins a round at that time, in place of any other. It never gives up.
@@ -124,6 +126,7 @@ impl Board {
         let mirrors = quorum::voters(list);
         let is_same = mirrors.iter().map(|it| it.0).eq(self.mirrors.iter().map(|it| it.0));
         self.mirrors = mirrors;
+        self.down = list.iter().filter(|it| !it.up).map(|it| it.node.clone()).collect();
         if let Some(Round { query, .. }) = self.round.take_if(|_| !is_same) {
             self.ask(query.put, query.successors_of, now);
         }

@@ -171,7 +171,7 @@ impl<D: Disk> Worker<D> {
             Obstacle::Revoked => self.end(job, unstarted(State::Cancelled, REVOKED))?,
             Obstacle::Suspended => self.suspend(job)?,
             // No other job could use its slot.
-            Obstacle::Roster
+            Obstacle::Roster(_)
             | Obstacle::Lease(_)
             | Obstacle::DiskFull
             | Obstacle::FolderGone

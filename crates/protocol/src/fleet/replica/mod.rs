@@ -307,6 +307,16 @@ impl Replica {
         }
     }
 
+    /// What to add to a message about a wait for the mirrors. Empty unless some node is down.
+    pub fn note_of_nodes(&self) -> String {
+        if self.board.down.is_empty() {
+            return String::new();
+        }
+        // The relay chooses the names.
+        let names = String::from_iter(self.board.down.join(", ").escape_debug().take(400));
+        format!(". These nodes are down: {names}")
+    }
+
     /// For a worker that may no longer read the log: the host of an appointment that it lacks, by an
     /// administrator's bulletin.
     pub fn later_host(&self) -> Option<Address> {

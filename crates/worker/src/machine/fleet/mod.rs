@@ -88,6 +88,11 @@ impl Fleet {
         self.recorded().is_some_and(|it| it.roster().has_census_for(loss) || is_anothers(it))
     }
 
+    /// See [`Replica::note_of_nodes`].
+    pub fn note_of_nodes(&self) -> String {
+        self.member.as_ref().map(|it| it.replica.note_of_nodes()).unwrap_or_default()
+    }
+
     /// See [`Replica::later_host`].
     pub fn later_host(&self) -> Option<Address> {
         self.member.as_ref()?.replica.later_host()

@@ -31,8 +31,8 @@ pub enum Obstacle {
     Renewal,
     #[error("the worker's clock and its mirrors' to agree on whether its grant has expired")]
     Clocks,
-    #[error("the fleet's roster, from most of the relay's mirrors")]
-    Roster,
+    #[error("the fleet's roster, from most of the relay's mirrors{0}")]
+    Roster(String),
     #[error(
         "{0}. No job starts unless a coordinator has confirmed the roster in the last 72 hours"
     )]
