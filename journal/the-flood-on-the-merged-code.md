@@ -74,8 +74,8 @@ more results with the priority, but it was the second on its cluster, and first 
 
 ## A node's death
 
-For 4 s almost nothing commits. The two other nodes then take in about 140,000 packets more than their results need, and only some 55,000 of those are the 5,400 logins. The rest are 35,000
-probes of mirrors, 8,500 lists of the nodes, keys that are published and looked up again, and 35,000 notices that the dead node is doubted or absent, each with its acknowledgement. A worker
+For 4 s almost nothing commits. The two other nodes then take in about 140,000 packets more than their results need, and only some 55,000 of those are the 5,400 logins. The rest carry 35,000
+probes of mirrors, 8,500 lists of the nodes, keys that are published and looked up again, and 35,000 notices that the dead node is doubted or absent, or acknowledge those. A worker
 does most of that twice, once when its other link stands in and once when its own is back. **That is what to trim next,** and it may gain 1 to 2 s. After that, two such nodes deliver 11,000
 results a second, so the goal needs a job that costs them half as much.
 
