@@ -13,6 +13,7 @@ On one machine the tasks take the nodes' cores, packets cannot be delayed, and t
 3. The mirror's thread was busy for 85 to 95% of each second, and on a core for a third of that. What does it wait for?
 4. What do threads of their own for the mirror's and the trunks' connections gain?
 5. Do those threads, or only a higher priority for the mirror's, help when a node is killed, and the other two are overloaded?
+6. What are the figures of whole runs, in turn with the code from before, and beside NATS?
 
 Each figure is one run of 46fe29b6 without LTO, with [a patch](the-flood-on-the-merged-code.patch) that has the counters and every variant, stopped 17 to 26 s after the start. So the busiest workers' tail is missing, and a
 p99 near that time is only a lower bound. **The hosts matter more than any change did:** the same code cost the nodes 0.53 ms for each result on one cluster, and 0.87 on
