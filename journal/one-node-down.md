@@ -14,7 +14,8 @@ They served no outcome of an absent worker. Their host might have [given them up
 | **The worker notes in its log how far every member has held it.** | Built. A new epoch adopts the best log that survives, so it keeps whatever the third member has. The note is a slip, so it is copied with the log and changes no format. |
 
 A note takes a commit: a second after a keyed or large result, 30 s after any other deposit, and at once at a stop. A small keyless job that was
-collected has no deposit, and causes none. The mirrors still ask the third member, and give it 200 ms, so one that is up and knows better is heard.
+collected has no deposit, and causes none. A stop waits up to 2 s for the third member. At first it gave up on one that had missed two timeouts,
+and a story with 200 ms of lag then left no note. The mirrors still ask the third member, and give it 200 ms, so one that is up and knows better is heard.
 
 ## A result just after it is signed
 
@@ -31,7 +32,8 @@ three times its cores, so the times are rough. The entries are those that the ei
 | Small and keyless | 40 ms | 292, 282, 295 | 249, 301, 259 | 20 to 21 | 21 |
 | Small and keyless | Loopback | 98, 90, 115 | 76, 112, 91 | 20 | 20 |
 
-So a lone keyed job waits about one more round trip, and takes one and a half more entries. In a sweep, deposits share the commits that are made anyway. That was not measured.
+So a lone keyed job waits about one more round trip, and takes one and a half more entries. In a sweep, deposits share the commits that are made anyway. A sheet of 2,000 keyed rows at 40 ms took
+5.3, 6.4 and 5.7 s before and 5.6, 4.3 and 6.1 s after, in 118 to 135 entries and then 103 to 141. The later build had a day's other changes too, so this shows only that nothing large was lost.
 
 ## A new worker
 
