@@ -25,4 +25,4 @@ can fill the folder. Beside one holder, the folder stays until the disk has its 
 | Sync every folder before its tree is signed. | The shim does so for reagents and for runs of 5 s or more. For the rest it would hold the result back, to guard against a power cut together with two lost disks. |
 
 **Tests.** `crates/worker/tests/blobs/holes.rs`, those in `machine/packing/resuming.rs`, and three stories from `a_backup_of_a_folder_with_holes_is_set_aside_whole` on.
-No test has a result of over 20 GiB, so the step from its outflow to the retries is only read.
+No test has a result of over 20 GiB. Its outflow and its retries are tested apart, and the step between them is only read.

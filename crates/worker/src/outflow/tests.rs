@@ -96,6 +96,29 @@ fn after_a_failed_sync_a_tight_disk_still_stores_its_result() {
 }
 
 #[test]
+fn beside_one_holder_a_tree_whose_copies_made_way_rests_on_its_folder() {
+    for (spare_disk, has_two_holders) in [(0, false), (0, true), (FACTS.spare_disk, false)] {
+        let mut outflow = storing();
+        assert!(is_all_stored(&serve(&mut outflow, Facts { spare_disk, ..FACTS }, 0)));
+        outflow.handle_committed(&Vec::from_iter(outflow.blobs()), true);
+        let facts = Facts { spare_disk, has_two_holders, ..FACTS };
+        let rests = (0..3).find_map(|_| match outflow.advance(facts).pop()? {
+            Flow::Closed { rests_on_folder, .. } => Some(rests_on_folder),
+            Flow::Work(SegmentOp::Refill(table)) => {
+                let full = Err(io::ErrorKind::StorageFull.into());
+                outflow.handle_worked(Worked::Sealed(table.segment, full), facts.now);
+                None
+            }
+            _ => {
+                outflow.handle_worked(Worked::Released, facts.now);
+                None
+            }
+        });
+        assert_eq!(rests, Some(spare_disk == 0 && !has_two_holders));
+    }
+}
+
+#[test]
 fn a_tree_waits_while_other_results_have_the_room_that_is_kept_for_sealing() {
     let (mut outflow, tight) = (storing(), Facts { spare_disk: 0, ..FACTS });
     let flows = serve(&mut outflow, Facts { lendable: 0, ..tight }, 0);
