@@ -162,6 +162,7 @@ def test_a_bad_call_fails_alone_and_says_why(task, executor):
         "value = {1, 2}": "a set, which JSON cannot hold",
         "value = [float('nan')]": "nan, which JSON cannot hold",
         "value = {1: 2}": "a key that is not text",
+        "value = numpy.timedelta64(5, 'ns')": "a timedelta64, which JSON cannot hold",
         "value = 2 ** 64": "over 64 bits",
         "value = numpy.array([object()])": "allow_pickle",
         "value = []\nfor _ in range(200): value = [value]": "cannot be read as JSON",
@@ -212,6 +213,17 @@ def test_what_a_function_leaves_unfinished_is_finished(task, executor, client, t
     assert gzip.decompress((tmp_path / "a/a").read_bytes()) == b"whole"
 
 
+def test_the_standard_librarys_own_clearing_up_is_done(task, executor):
+    name = task(text=MODULE + "import logging.handlers, multiprocessing.pool")
+    code = """
+left.append(multiprocessing.get_context("fork").Pool(1))
+logging.root.addHandler(logging.handlers.MemoryHandler(9, target=logging.StreamHandler()))
+logging.warning("held back")"""
+    future = executor.submit(name, code=code)
+    future.result(60)
+    assert "held back" in future.job.stderr
+
+
 def test_numpys_threads_work_in_a_fork(task, executor):
     name = task(
         'env.OMP_NUM_THREADS = "2"', MODULE + "numpy.ones((600, 600)) @ numpy.ones((600, 600))"
@@ -254,11 +266,14 @@ def test_a_changed_module_waits_for_a_reload(task, executor, client, cluster, tm
     name = task(text="def do(code): return 'old'")
     first = executor.submit(name, code="")
     assert first.result(60) == "old"
-    (tmp_path / f"{name}.py").write_text("def do(code): return 'newer'")
+    # Python's own cache would take it for the same file.
+    before = (module := tmp_path / f"{name}.py").stat()
+    module.write_text("def do(code): return 'new'")
+    os.utime(module, ns=(before.st_atime_ns, before.st_mtime_ns))
     second = executor.submit(name, code="")
     until(lambda: second.request and "has changed" in (client.attach(second.request).waiting or ""))
     cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
-    assert second.result(60) == "newer"
+    assert second.result(60) == "new"
     assert second.job.definition != first.job.definition
 
 

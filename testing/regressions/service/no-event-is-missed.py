@@ -52,6 +52,15 @@ def case_following_sends_no_pending_request():
         need(rig.starts() == {"Q": 1}, f"starts: {dict(rig.starts())}")
 
 
+def case_a_follower_is_cut_off_once_the_identity_is_replaced():
+    with Rig() as rig:
+        rig.add_worker("w", rig.add_user())
+        with Served(rig).open("/v1/events?follow=true") as stream:
+            rig.cli("rotate-key")
+            with contextlib.suppress(http.client.IncompleteRead, ConnectionError):
+                need(False, f"the stream ended as if it were whole: {stream.read()}")
+
+
 def case_of_jobs_that_a_colleague_shares():
     with Rig() as rig:
         rig.add_worker("w", rig.add_user())

@@ -1,12 +1,12 @@
 //! Following all of a home's jobs, or all that are shared with it, for a program that must miss none.
 
 use super::{Client, updates::Goal};
-use crate::{Cursor, Error, Job, Result, event_log::EventLog};
+use crate::{Cursor, Error, Job, Result, Time, event_log::EventLog};
 use futures_util::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use sealrun_protocol::{JobId, history::Filter};
+use sealrun_protocol::{JobId, Now, history::Filter};
 use sealrun_storage::on_thread;
 use serde_json::Value;
 use std::{
@@ -125,7 +125,10 @@ impl Events {
             let (jobs, new, open) = self
                 .with_log(move |log| {
                     log.add(Vec::new())?;
-                    let new = jobs.iter().filter(|job| !log.has(job.request)).count();
+                    // After the clock has gone back, new jobs come before those that it dated ahead.
+                    let now = Some(Time(Now::system().wall_ms));
+                    let is_new = |job: &&Job| !log.has(job.request) || job.submitted_at > now;
+                    let new = jobs.iter().filter(is_new).count();
                     Ok((jobs, new, log.open_requests()))
                 })
                 .await?;

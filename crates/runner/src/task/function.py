@@ -22,9 +22,10 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import find_spec
 from pathlib import Path
+from types import CodeType
 from typing import Any, NoReturn
 
 # They differ between the jobs of one import, which must not keep the first job's.
@@ -67,6 +68,16 @@ def find(module: str) -> None:
 def load(target: str) -> Callable[..., object]:
     os.environ.setdefault("OMP_NUM_THREADS", os.environ.get("SEALRUN_CPUS", "1"))
     module, name = target.split(":")
+    cached = SourceFileLoader.get_code
+
+    def get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
+        """Python's cache misses an edit that keeps the file's length and second."""
+        is_covered = fullname == module
+        return (
+            self.source_to_code(self.get_data(self.path), self.path) if is_covered else cached(self, fullname)
+        )
+
+    SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
     function: Callable[..., object] = getattr(importlib.import_module(module), name)
     return function
 
@@ -114,7 +125,7 @@ def answer(function: Callable[..., object], call: dict[str, Any], file: int) -> 
 def plain(value: Any, out: str, saved: list[str]) -> object:  # noqa: ANN401
     """Saves bytes and arrays as files. It refuses what JSON would change."""
     numpy = loaded("numpy")
-    if numpy and isinstance(value, (numpy.bool_, numpy.integer, numpy.floating)):
+    if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
         value = value.item()
     if isinstance(value, float) and value - value != 0:
         raise Unfit(f"the function returned {value}, which JSON cannot hold; an array can")
@@ -252,6 +263,10 @@ def run_fork(
         seed()
     # The import's handlers would clear up what later jobs need. `multiprocessing` does likewise.
     atexit._clear()
+    # These two act only on the job's own records and processes.
+    for module, name in ("logging", "shutdown"), ("multiprocessing.util", "_exit_function"):
+        if handler := getattr(loaded(module), name, None):
+            atexit.register(handler)
     answer(function, call, files[0])
     os.close(files[0])
     # A proper exit copies most pages, so it is kept for when there is something to finish. The

@@ -10,7 +10,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use axum::{Json, extract::DefaultBodyLimit, middleware, routing::get};
 use clap::Args;
-use sealrun_client::{Client, Events, Home, Options};
+use sealrun_client::{Client, Error, Events, Home, Options};
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
 use tokio::{net::TcpListener, sync::OnceCell};
@@ -92,7 +92,10 @@ pub async fn run(args: Serve, format: Format) -> Result<()> {
         .layer(middleware::from_fn_with_state(server.clone(), guard::admit))
         .layer(middleware::map_response(failures::as_json))
         .with_state(server);
-    stop.unless_interrupted(axum::serve(listener, app).into_future()).await.transpose()?;
+    tokio::select! {
+        served = stop.unless_interrupted(axum::serve(listener, app).into_future()) => served.unwrap_or(Ok(()))?,
+        error = replacement(client.home()) => Err(error)?,
+    }
     Ok(client.within(Some(super::CLOSING_LIMIT)).close().await?)
 }
 
@@ -105,6 +108,16 @@ impl Server {
             Ok(events)
         };
         self.events[usize::from(is_shared)].get_or_try_init(begin).await
+    }
+}
+
+/// After `rotate-key` it can serve nothing, and its followers must not go on waiting.
+async fn replacement(home: &Home) -> Error {
+    loop {
+        tokio::time::sleep(RETRY_AFTER).await;
+        if let Err(error @ Error::Replaced) = home.check_identity() {
+            return error;
+        }
     }
 }
 
