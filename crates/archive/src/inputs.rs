@@ -4,6 +4,7 @@
 //! a splice of two versions, so whatever cannot be packed or changes meanwhile is an error.
 
 use super::manifest::{Entry, Found, Kind, MAX_ENTRIES, MAX_LISTING_BYTES, Manifest, STREAM_NAMES};
+use crate::counting::paths_at;
 use crate::os::{self, Version};
 use crate::staging::UNFINISHED;
 use crate::{At, Error};
@@ -60,7 +61,10 @@ struct Member {
 impl Inputs {
     /// Finds all that is at each parameter's path, and reads none of it. Blocks.
     pub fn scan(given: BTreeMap<String, PathBuf>) -> Result<Self, Error> {
-        let scanned = SystemTime::now();
+        let (scanned, mut room) = (SystemTime::now(), MAX_ENTRIES);
+        for root in given.values() {
+            room = room.checked_sub(paths_at(root, room + 1)).ok_or_else(|| too_large(root))?;
+        }
         Ok(Self { members: members(&given).collect::<Result<_, _>>()?, given, scanned })
     }
 
@@ -205,14 +209,21 @@ fn members(given: &BTreeMap<String, PathBuf>) -> impl Iterator<Item = Result<Mem
         let member = member?;
         name_bytes += member.path_in(&member.given.0).len();
         content_bytes = content_bytes.saturating_add(member.len());
-        if name_bytes > MAX_LISTING_BYTES || content_bytes > MAX_CONTENT_BYTES || count >= MAX_ENTRIES {
-            let (root, tib, mib) = (&member.given.1, MAX_CONTENT_BYTES >> 40, MAX_LISTING_BYTES >> 20);
-            return Err(Error::Inputs(format!(
-                "with {root:?} they are over {tib} TiB, {MAX_ENTRIES} files and folders, or {mib} MiB of names"
-            )));
+        if name_bytes > MAX_LISTING_BYTES
+            || content_bytes > MAX_CONTENT_BYTES
+            || count >= MAX_ENTRIES
+        {
+            return Err(too_large(&member.given.1));
         }
         Ok(member)
     })
+}
+
+fn too_large(root: &Path) -> Error {
+    let (tib, mib) = (MAX_CONTENT_BYTES >> 40, MAX_LISTING_BYTES >> 20);
+    Error::Inputs(format!(
+        "with {root:?} they are over {tib} TiB, {MAX_ENTRIES} files and folders, or {mib} MiB of names"
+    ))
 }
 
 fn member(given: Arc<(String, PathBuf)>, step: walkdir::DirEntry) -> Result<Member, Error> {

@@ -4,6 +4,7 @@
 //! same files always give the same bytes. `docs/spec/transfers.md` has the layout.
 
 mod chunk;
+mod counting;
 mod error;
 mod filter;
 mod folder;

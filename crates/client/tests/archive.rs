@@ -418,3 +418,17 @@ proptest! {
         prop_assert_eq!(Inline::read(&other).is_ok(), len == whole.len());
     }
 }
+
+#[test]
+fn doubled_links_are_refused_before_any_is_walked() {
+    let dir = tempdir().unwrap();
+    let level = |depth: usize| dir.path().join(depth.to_string());
+    (0..=30).for_each(|depth| fs::create_dir(level(depth)).unwrap());
+    for (depth, name) in (1..=30).flat_map(|depth| [(depth, "a"), (depth, "b")]) {
+        symlink(format!("../{}", depth - 1), level(depth).join(name)).unwrap();
+    }
+    // A walk would come to this first, and give another reason.
+    symlink("nowhere", level(30).join("0")).unwrap();
+    let scanned = Inputs::scan([("input".into(), level(30))].into());
+    assert!(matches!(scanned, Err(Error::Inputs(why)) if why.contains("files and folders")));
+}
