@@ -162,6 +162,7 @@ impl Core {
             && entry.receipt.is_none()
             && entry.is_open()
         {
+            self.peers.entry(worker).and_modify(|peer| peer.note_dropped_outcome(job));
             return self.observe(job);
         }
         let held = signed.clone().into();

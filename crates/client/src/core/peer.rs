@@ -132,6 +132,8 @@ struct Tracked {
     /// Otherwise it is only watched, which changes nothing at the worker.
     may_send: bool,
     submitted: bool,
+    /// Its outcome came ahead of its receipt, and was dropped.
+    has_ended: bool,
 }
 
 /// A message that has not been acknowledged.
@@ -249,6 +251,11 @@ impl Peer {
         self.unanswered.remove(&job);
         self.due.remove(&(!submits, entry.order, job));
         self.due.insert((submits, entry.order, job));
+    }
+
+    /// The outcome must now be asked for until it comes, even if the receipt arrives meanwhile.
+    pub fn note_dropped_outcome(&mut self, job: JobId) {
+        self.jobs.entry(job).and_modify(|tracked| tracked.has_ended = true);
     }
 
     /// Takes that leave back.
@@ -582,6 +589,7 @@ impl Peer {
             if signed.is_some() && !entry.cancel {
                 self.unanswered.insert(job);
                 flight.submits.push(job);
+                flight.others.extend(tracked.has_ended.then_some(job));
             } else {
                 flight.others.push(job);
             }

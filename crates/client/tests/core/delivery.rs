@@ -272,3 +272,24 @@ fn a_worker_that_is_absent_for_a_moment_starts_no_search() {
     pair.core.handle_link(&LinkEvent::Absent(worker), pair.now);
     assert!(pair.core.is_searching(worker), "unless the user asks");
 }
+
+#[test]
+fn an_outcome_that_overtook_its_receipt_is_asked_for_until_it_comes() {
+    let mut pair = Pair::new(1);
+    let send_in_vain = |pair: &mut Pair| {
+        pair.loss_percent = 100;
+        pair.run_for(Duration::from_millis(1));
+        pair.loss_percent = 0;
+    };
+    let job = pair.submit_many(1)[0];
+    send_in_vain(&mut pair);
+    let [receipt, outcome] =
+        [Verdict::Accepted, ended(State::Succeeded)].map(|verdict| pair.record(job, verdict));
+    pair.reply(vec![WorkerMessage::Statement(outcome)]);
+    pair.run_for(pair.delay);
+    // The request goes again, and the late receipt is no answer to that.
+    send_in_vain(&mut pair);
+    pair.reply(vec![WorkerMessage::Statement(receipt)]);
+    pair.run(5);
+    assert_eq!(pair.view(job).state, JobState::Succeeded);
+}
