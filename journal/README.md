@@ -253,6 +253,7 @@ keeper is a shim.
 | [The flood without turns](the-flood-without-turns.md) | The main number of 8a322e48 on separate machines, and what binds it. |
 | [What workers and clients ask of the relay](starts-take-turns.md) | A model of the flood, the messages that it saved, and why turns for starts lost. |
 | [What a waiting client costs](what-a-waiting-client-costs.md) | Polling a home cheaply, and costs that grew as the square. |
+| [Sharing turns at the outbox](sharing-turns-at-the-outbox.md) | What a client and each command cost, and small jobs beside downloads. |
 | [What a flood costs a node](what-a-flood-costs-a-node.md) | Clients follow their workers, and a busy node sends fewer packets. |
 | [The flood on the merged code](the-flood-on-the-merged-code.md) | The nodes bind it. A narrower window, and why logins are not resumed. |
 | [Coded copies, on paper](coded-copies.md) | On three nodes they would save disks, and no time. |
