@@ -57,7 +57,18 @@ The survey showed five more costs:
 | Repeating a sheet of 40,000 keys took 18 s of CPU, and 63 s from a new home. | An open row is carried into each new segment, and each lookup opened and read all its copies. Each roll has the pending rows looked up again. | Segments stay open during a turn, and the history remembers whose record lies where. |
 | A first run of that sheet took 410 MiB. | Ended rows stayed in memory, and a roll held what it carried three times. | All but the last 2,048 may leave, and a roll holds one copy. |
 
-**Those five changes have not been timed.** The first and the last have tests.
+The doubled links are now refused in 0.05 s. **Python's two changes have not been timed.** The sheet of 40,000 keys, with results of 3 KB, ran once more
+at 78b6d0e0, which also has other changes:
+
+| | CPU before, s | After | Memory before, MiB | After |
+|---|---|---|---|---|
+| The first run | 12.5 | 11.4 | 410 | 325 |
+| A repeat | 17.7 | **5.6** | 484 | 494 |
+| Collecting it | 75.8 | **46.8** | 616 | 571 |
+| Collecting it again | 48.9 | 30.8 | 509 | 524 |
+| A repeat from a new home | 63.3 | **20.4** | 640 | 380 |
+
+The last is still more than proportional, since 5,000 rows took 1.2 to 1.6 s.
 
 ## What is left
 
