@@ -85,6 +85,7 @@ keeper is a shim.
 | [Moving a key](moving-a-key.md) | Why a worker counts each time that an unused reagent leaves it. |
 | [Removing a sweep's workspaces afterwards](spent-workspaces.md) | Removing a sweep's empty workspaces later, which is not in the product. |
 | [What a start costs](what-a-start-costs.md) | Why slots are spread over the disk, who frees a job's folders, how small results skip the disk, and which threads outrank tasks. |
+| [Pacing a sweep's commits](pacing-a-sweep.md) | How many jobs start ahead and share a commit, and how the busiest worker goes first. |
 | [Where a late commit waits](where-a-late-commit-waits.md) | The causes of the flood's stalls, and what replaced the semaphore. |
 | [Why threads starved beside a sweep](starved-threads.md) | How short tasks of low priority stalled journals, and the call that ends it. |
 | [A fork for each call](a-fork-for-each-call.md) | Whose child a function's process is, and what a call costs. |

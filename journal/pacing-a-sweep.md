@@ -33,7 +33,7 @@ sheet has a pin's name to hash.
    crowded worker started many times more than it needed. The pace is now the time between ends, while a launch is waiting.
 3. **On a crowded machine, up to 32 jobs share a commit**, which waits for 200 ms at most. Once commits had [priority](what-a-start-costs.md) they were
    seldom late, and so came every 25 ms, however few jobs had ended. By itself, change 2 makes that worse. Quick slots and a machine with free cores keep the 25 ms.
-4. **A deep queue gives way less.** Its wait for a core is divided by the square of its depth, and no longer by the depth.
+4. **A deep queue gives way less.** Its wait for a core is divided by the square of its depth, and no longer by the depth, if its commits have priority.
 5. **A round of small starts measures the disk once**, and not for each job. That was not timed by itself.
 
 | The colleague's instant job, s | During the sweep | After each of three hangs |
@@ -68,3 +68,28 @@ A *floor* has jobs give way on a crowded machine even while commits are punctual
 - **Giving way stays.** Without it a job is cheapest, but receipts take twice as long, probably because tasks then starve the clients on the same machine.
 - **A wrong guess:** that a task's priority would let the busiest worker go first. It hardly did, perhaps because its shims still compete as equals.
 - **A floor** does let it go first, but every other job then sleeps and looks again, and the CPU that this costs takes the gain away. We kept only its square.
+
+## As built
+
+This is fa653ebb with a switch that turns changes 1 to 4 off. The two forms took turns on one idle guest with 32 vCPUs, as root and without link-time optimisation.
+Its shims and clients are cheaper than those above.
+
+| | Off | On |
+|---|---|---|
+| `bench --nodes 3 --jobs 100000`: results at p99, s | 16.0, 17.9, 17.4 | **13.8, 14.8, 14.2** |
+| Their median, s | 8.9, 9.9, 9.5 | 8.5, 8.6, 7.8 |
+| Receipts at p99, s | 4.7, 3.7, 5.3 | 4.4, 4.7, 3.8 |
+| All CPU for a job, ms | 3.79, 3.95, 4.09 | 3.65, 3.67, 3.71 |
+| The worker's loop, µs a job | 590, 592, 632 | 578, 577, 579 |
+| Commits for 100 jobs | 14, 15, 16 | 14, 15, 15 |
+| `pool-rate --machines 8`, jobs a second, one run | 5,401 | 5,378 |
+
+**The gain is the busiest worker's shorter tail.** Commits are no fewer: change 3 only makes up for change 2. The worker's process still takes about 0.7 ms for a job, against
+a goal of 0.3. The cores now bind: at 3.7 ms a job, 32 of them need 11.5 s.
+
+**The flood is not mended.** `flood --crash-hot --history 30000` ran once without the right to raise priority, and **failed with a stall of 3,722 ms**, in which a worker did not answer for its status.
+Newcomers' receipts had a p99 of 8.9 s, and 88 crashes interrupted 2,309 jobs. Nothing ran beside it for comparison, so the cause is not known. Change 4 applied to every worker then, and is a suspect.
+It is now limited to workers whose commits have priority, which has not been timed. The one run with that right was cut off by our limit of 170 s, before its verdict.
+
+**Pools were only measured.** Before changes 2 to 5, on a busy machine, `sweep --machines 10 --harm none` took 1.23 times a perfect dispatcher's time for 8,000 jobs from 20 ms,
+and 1.13 times for 2,000 from 100 ms, in one run each. The lab has no scenario with several users' sweeps.

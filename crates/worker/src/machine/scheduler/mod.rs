@@ -54,6 +54,8 @@ pub struct Scheduler {
     in_use_since: Duration,
     runs: runs::RecentRuns,
     pace: pace::Pace,
+    /// The threads that commit outrank tasks.
+    has_priority: bool,
     faults: faults::Faults,
     /// Before this, a fenced copy's tasks may still be using the slots' instruments.
     starts_from: Duration,
@@ -278,6 +280,11 @@ impl<D: sealrun_storage::Disk> super::Worker<D> {
     /// For a machine that cannot have as many as the settings say. Call it before any job starts.
     pub fn limit_slots(&mut self, most: usize) {
         self.scheduler.slots = self.scheduler.slots.min(most);
+    }
+
+    /// Whether the threads that commit outrank tasks.
+    pub fn set_priority(&mut self, has_priority: bool) {
+        self.scheduler.has_priority = has_priority;
     }
 
     /// The cores and memory that count where `resources` is silent. Call it before anything else.
