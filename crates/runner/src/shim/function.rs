@@ -81,7 +81,8 @@ impl Importers {
                 ended.into_iter().for_each(|(process, _)| children.dismiss(process));
                 let (channel, input) = Channel::pair()?;
                 send(&channel)?;
-                let (args, input) = (function.command(&command.args[0]), Some(input.as_fd()));
+                let args = function.command(&command.args[0], launch.covers.paths());
+                let input = Some(input.as_fd());
                 let process = Process::spawn(Command { args, input, yields: false, ..command })?;
                 (process, Importer { identity, channel, cpu_time: Duration::ZERO })
             }

@@ -47,6 +47,10 @@ impl Covers {
         self.paths.extend(path.filter(|it| !self.paths.contains(it)));
     }
 
+    pub fn paths(&self) -> &[PathBuf] {
+        &self.paths
+    }
+
     pub fn contents(&self) -> Option<Hash> {
         self.approved.map(|it| it.contents)
     }

@@ -1,8 +1,8 @@
 """Calls a task's function. The worker's program carries this, and runs it with `python -c`.
 
-`find TARGET` prints the module's file. `once TARGET` answers one call in this process, and
-`serve TARGET SECONDS` forks for each call until none has come for that long. Calls arrive on
-standard input, which is a socket: see shim/function.rs.
+Its arguments are `MODE TARGET SECONDS COVERED…`. `find` prints the module's file. `once` answers one
+call in this process, and `serve` forks for each call until none has come for those seconds. Calls
+arrive on standard input, which is a socket: see shim/function.rs.
 """
 
 from __future__ import annotations
@@ -65,19 +65,21 @@ def find(module: str) -> None:
     sys.stdout.buffer.write(b"\0" + os.fsencode(file or ""))
 
 
-def load(target: str) -> Callable[..., object]:
-    os.environ.setdefault("OMP_NUM_THREADS", os.environ.get("SEALRUN_CPUS", "1"))
-    module, name = target.split(":")
+def read_from_source(covered: list[Path]) -> None:
+    """Python's cache misses an edit that keeps a file's length and second. The definition does not."""
     cached = SourceFileLoader.get_code
 
     def get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
-        """Python's cache misses an edit that keeps the file's length and second."""
-        is_covered = fullname == module
-        return (
-            self.source_to_code(self.get_data(self.path), self.path) if is_covered else cached(self, fullname)
-        )
+        if any(map(Path(self.path).resolve().is_relative_to, covered)):
+            return self.source_to_code(self.get_data(self.path), self.path)
+        return cached(self, fullname)
 
     SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
+
+
+def load(target: str) -> Callable[..., object]:
+    os.environ.setdefault("OMP_NUM_THREADS", os.environ.get("SEALRUN_CPUS", "1"))
+    module, name = target.split(":")
     function: Callable[..., object] = getattr(importlib.import_module(module), name)
     return function
 
@@ -298,12 +300,13 @@ def fail(error: Exception) -> NoReturn:
     os._exit(1)
 
 
-def main(mode: str, target: str, seconds: str = "0") -> None:
+def main(mode: str, target: str, seconds: str = "0", *covered: str) -> None:
     del sys.argv[1:]
     # With `-c`, the working folder would come before every other module.
     sys.path[:] = filter(None, sys.path)
     if mode == "find":
         return find(target.split(":")[0])
+    read_from_source([Path(it).resolve() for it in covered])
     channel = socket.socket(fileno=os.dup(0))
     null = os.open(os.devnull, os.O_RDWR)
     os.dup2(null, 0)

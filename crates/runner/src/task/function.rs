@@ -129,9 +129,10 @@ impl Function {
     }
 
     /// The arguments of the process that imports it.
-    pub(crate) fn command(&self, interpreter: &str) -> Vec<String> {
+    pub(crate) fn command(&self, interpreter: &str, covered: &[PathBuf]) -> Vec<String> {
         let mode = if self.warm.is_some() { "serve" } else { "once" };
         let seconds = self.warm.unwrap_or_default().as_secs_f64().to_string();
-        [interpreter, "-c", SCRIPT, mode, &self.target, &seconds].map(Into::into).into()
+        let own = [interpreter, "-c", SCRIPT, mode, &self.target, &seconds].map(String::from);
+        own.into_iter().chain(covered.iter().map(|it| it.display().to_string())).collect()
     }
 }
