@@ -37,16 +37,21 @@ So a lone keyed job waits about one more round trip, and takes one and a half mo
 
 ## A new worker
 
-It waited for every node, because its folder may be a backup from before its first start. But each commit since would be on two mirrors, unless the silent one was the only member.
+**It still waits for every node,** because its folder may be a backup from before its first start. Each commit since would be on two mirrors, unless the silent one was the only member.
+That suggested three rules.
 
 | Option | Verdict |
 |---|---|
 | `worker init` leaves a memo that the first start removes. | A copy that ran elsewhere does not remove it. It also fails after a reboot, and between two containers. |
 | A worker with one mirror leaves a redirect on every node. | A worker of 0.5.0 leaves none, and old redirects would name mirrors that are long gone. |
-| **Each node tells the others that no journal has it as its only member.** | Built. It rides on the registers' pages, and is saved. A new worker overlooks one silent mirror if every other has that word and does not doubt its store. |
+| Each node tells the others that no journal has it as its only member. A new worker overlooks one silent mirror if every other has that word, and a vote on registers. | Built in bfc4428d, and **taken out, since it ran a reagent twice.** |
 
-A first set no longer depends on who answers. On four nodes, two copies that each overlooked another node would otherwise found sets whose quorums do not meet.
-A node's word can be 10 s old. It is wrong only if a worker chose that node alone since, by a list of nodes from before the cluster grew, or under 0.5.0 while the others were slow.
+A model that reviewed it found how. The worker runs on two nodes while the third is down. One of the two comes back old or empty, and has its vote on registers within a second, long before it
+has the journal again. The other then goes down, and the worker is restored. [The promises](../docs/spec/guarantees.md#old-disks) cover that pair of disks. The wrong guess was that they
+do not, and that a vote on registers says something about journals. The rule had stories and mutants, but no exhaustive model. A saved word was also still believed after both of its hearers had been forgotten.
+
+A sound rule needs proof that the answering mirrors lack no journal, as an all-clear since their last doubt might give. It must also choose the same first members whoever answers, or two copies
+could found sets whose quorums do not meet. `a-backup-from-before-the-first-start-overlooks-the-only-witness.py` and the stories in `first_starts.rs` guard the next attempt.
 
 ## A new node
 
@@ -64,14 +69,13 @@ One node is down, and another has lost power. The running worker names the first
 ## All at once
 
 `testing/regressions/absence/everything-goes-wrong-at-once.py` has a fleet with three hosts and a pool of six, of which two are off and one fails every job. One node is killed, the other two restart and reboot
-in order, and the coordinator's host is killed, 10 s apart. Five people work throughout. These are their longest waits in three runs, on loopback, with assertions and on a loaded machine. The goal is 15 s.
+in order, and the coordinator's host is killed, 10 s apart. Four people work throughout. In these runs a fifth enrolled workers, under the rule that was taken out. That person would now wait for the dead node, so **the goal is missed for enrolling.** These are their longest waits in three runs, on loopback, with assertions and on a loaded machine. The goal is 15 s.
 
 | The person | Turns in a run | Longest wait, s |
 |---|---|---|
 | Collects 3 MB of an absent worker's, from a new home | 56 to 62 | 0.4, 0.7, 0.3 |
 | Runs a reagent | 158 to 188 | 8.2, 3.7, 7.9 |
 | Is invited, joins and runs a job | 20 | 2.8, 2.5, 4.7 |
-| Enrols a worker, and runs a reagent there | 8 to 9 | 1.1, 1.3, 1.2 |
 | Sends the pool a sheet of 10 or 100 rows | 49 to 52 | 3.6, 3.6, 6.3 |
 
 The script's first two forms failed. `join` exits with 14 while the hosts take over, so that person now repeats it. And rows that were sent to a member just after its power cut waited for it, as
@@ -85,4 +89,4 @@ they must, so the work now begins once the pool has missed those members. The br
 | After a power cut of one node while another is down, for reagents, starts and absent workers' results. [A reboot in order](marks.md) no longer waits. | It looks like a restored snapshot. A start or a revocation may then be only on the node that is down: `a_key_that_a_clone_ran_waits_behind_a_restore_with_a_reboot`. |
 | In that state, a spare replaces the silent node after 5 minutes, and the worker has a gap. | A replaced member gives up its log, which is the only evidence of another copy. Keeping it instead would leave the journal on two disks. |
 | Fleets, while half of the nodes are dark. | The other half may be working behind a cut, and have confirmed a revocation by a list that lacks a new node. With an even number of nodes, half of them would meet every majority of one list, but `growth.rs` has writes by an older one. |
-| A new worker, while two nodes are silent. | Those two may be a quorum of its earlier run. |
+| A new worker, while any node is silent. | That node may be the only one that still knows of an earlier run, [as above](#a-new-worker). |

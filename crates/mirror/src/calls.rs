@@ -132,7 +132,6 @@ impl<D: Disk> Call<'_, D> {
             lacks_from: worker.lacks_from(),
             wall_ms: None,
             left: None,
-            rules_out: None,
             replaced_through: worker.replaced_through,
             tenure: worker.acceptor.as_ref().map(|it| it.tenure()),
             redirect: worker.redirect.as_deref().cloned(),

@@ -211,10 +211,6 @@ pub struct MirrorState {
     /// can fill it, but a worker counts neither.
     #[n(19)]
     pub tenure: Option<Tenure>,
-    /// For a worker of which it has no entry: the mirrors that are down, and have told it that they are
-    /// no journal's only member. Only a mirror that has a vote on registers says so.
-    #[n(41)]
-    pub rules_out: Option<Vec<Address>>,
     /// It has given up no entry after this term and number, other than by a trim.
     #[n(42)]
     pub replaced_through: Option<(u64, u64)>,

@@ -1,5 +1,6 @@
 """One node stays dead, and the others restart and reboot in turn. A third of the workers are off, one member of the pool is broken,
-and the coordinator's machine dies. People go on working. This prints each one's longest wait, and LIMIT=15 fails a longer one."""
+and the coordinator's machine dies. People go on working. This prints each one's longest wait, and LIMIT=15 fails a longer one.
+Nobody enrols a worker, since its first start waits for the dead node: see limits/a-new-worker-waits-for-every-node.py."""
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
@@ -46,13 +47,6 @@ def join(rig, turn):
     rig.cli("run", ON[1], "spend", f"tag={name}", *WAIT, user=name)
 
 
-def enrol_a_worker(rig, turn):
-    name = f"new{turn}"
-    add_fleet_worker(rig, name)
-    until(lambda: rig.cli("tasks", name, ok=False).returncode == 0, f"{name} to join", 120)
-    rig.cli("run", name, "reagent", f"tag={name}", "--key", name, *WAIT)
-
-
 def sweep_the_pool(rig, turn):
     rows = [f"cpu,analyse,{turn * 100 + row}" for row in range(100 if turn % 5 == 0 else 10)]
     said = rig.cli("batch", rig.sheet(["worker,task,n", *rows], f"{turn}.csv"), *WAIT, user="carol", ok=False)
@@ -61,7 +55,7 @@ def sweep_the_pool(rig, turn):
 
 
 # Each with the seconds of rest between turns.
-PEOPLE = {collect: 1, run_a_reagent: 0.2, join: 3, enrol_a_worker: 8, sweep_the_pool: 1}
+PEOPLE = {collect: 1, run_a_reagent: 0.2, join: 3, sweep_the_pool: 1}
 
 
 def longest_wait(rig, person, is_over):

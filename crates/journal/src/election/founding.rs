@@ -2,7 +2,6 @@
 
 use super::fetch::claims_better;
 use crate::{
-    currency,
     log::Log,
     manifest::{Manifest, Member, contains},
     mirrors::{Mirrors, REPLICATION_FACTOR, is_past},
@@ -65,24 +64,9 @@ pub(super) fn all_were_tried(mirrors: &Mirrors) -> bool {
     mirrors.directory.is_listed() && mirrors.directory.all().all(tried)
 }
 
-/// Whether nothing on this machine says that the worker has ever run.
-pub(super) fn is_first<D: Disk>(log: &Log<D>) -> bool {
-    log.is_new() && !log.was_behind() && !currency::is_behind(&log.memo, log.last())
-}
-
-/// Whether a worker that looks new can do without this mirror's word. Its folder may be a backup from
-/// before its first start. But every commit since is on two mirrors, unless that one was the only member.
-fn is_ruled_out(silent: Address, mirrors: &Mirrors) -> bool {
-    let listed = mirrors.directory.nodes().iter().filter_map(|node| node.mirror.as_ref());
-    let others = Vec::from_iter(listed.filter(|it| it.address != silent));
-    let rules_it_out = |other: &&Member| {
-        let named = mirrors.peers.state(other.address).and_then(|it| it.rules_out.as_ref());
-        named.is_some_and(|it| it.contains(&silent)) && !mirrors.dead.contains(&other.address)
-    };
-    others.len() + 1 >= REPLICATION_FACTOR && others.iter().all(rules_it_out)
-}
-
-/// Says why the search cannot yet conclude that there is no later log.
+/// Says why the search cannot yet conclude that there is no later log. No silent mirror is
+/// overlooked, even for a worker that looks new: its folder may be a backup from before its first
+/// start, and its log on that one mirror alone.
 pub(super) fn doubt<D: Disk>(
     log: &Log<D>,
     mirrors: &Mirrors,
@@ -114,16 +98,7 @@ pub(super) fn doubt<D: Disk>(
         Some(node) => format!("node {:?} ({address})", node.name),
         None => address.to_string(),
     };
-    addresses.retain(|address| !cleared(address));
-    if let [only] = Vec::from_iter(addresses.iter().copied())[..]
-        && is_first(log)
-        && mirrors.peers.state(only).is_none_or(|it| it.last.seq == 0)
-        && !successors(log, mirrors).contains(&only)
-        && is_ruled_out(only, mirrors)
-    {
-        addresses.clear();
-    }
-    silent.extend(addresses.iter().map(name));
+    silent.extend(addresses.iter().filter(|address| !cleared(address)).map(name));
     (!silent.is_empty()).then(|| {
         format!(
             "mirrors that may hold this worker's journal: {}. {SILENT_MIRROR_ADVICE}",
@@ -132,9 +107,8 @@ pub(super) fn doubt<D: Disk>(
     })
 }
 
-/// The members of a new epoch. Survivors come first, because they hold results. Those of the first
-/// epoch do not depend on who answers, so that two copies of a new worker meet on them.
-pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member], is_first: bool) -> Vec<Member> {
+/// The members of a new epoch. Survivors come first, because they hold results.
+pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member]) -> Vec<Member> {
     if mirrors.has_own() {
         let known: Vec<Member> = mirrors.own().filter_map(|own| mirrors.own_member(own)).collect();
         return if known.len() > mirrors.own().count() / 2 { known } else { Vec::new() };
@@ -149,17 +123,14 @@ pub(super) fn founders(mirrors: &Mirrors, survivors: &[Member], is_first: bool) 
         })
     };
     let answering = listed.iter().filter(|it| is_near(it.address)).count();
-    let size =
-        if listed.len() >= REPLICATION_FACTOR && (is_first || answering > REPLICATION_FACTOR / 2) {
-            REPLICATION_FACTOR
-        } else {
-            1
-        };
+    let size = if listed.len() >= REPLICATION_FACTOR && answering > REPLICATION_FACTOR / 2 {
+        REPLICATION_FACTOR
+    } else {
+        1
+    };
     let find = |address| listed.iter().copied().find(|mirror| mirror.address == address);
     let class = |address| {
-        find(address).map(|_| {
-            (!is_first && !mirrors.peers.is_answering(address), !contains(survivors, address))
-        })
+        find(address).map(|_| (!mirrors.peers.is_answering(address), !contains(survivors, address)))
     };
     mirrors.directory.ranking.found(size, class).into_iter().filter_map(find).cloned().collect()
 }

@@ -154,10 +154,7 @@ impl<D: Disk> Mirror<D> {
         let is_nearly_full =
             (is_full || self.space.is_nearly_full(&self.store, &caller)).then_some(true);
         let (left, held_bytes) = (self.left.mark(caller), self.held_bytes(caller));
-        // One that has dropped the log no longer shows the worker's commits.
-        let is_stranger = state.last.seq == 0 && state.successors.is_none();
-        let rules_out = is_stranger.then(|| self.ruled_out()).filter(|it| !it.is_empty());
-        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, rules_out, ..state };
+        let state = MirrorState { is_nearly_full, wall_ms, left, held_bytes, ..state };
         let reply = MirrorReply { call: number, state, answer };
         self.note_policy(caller, policy_entry, now)?;
         if self.store.count_spares(&caller) > spares {
@@ -172,13 +169,6 @@ impl<D: Disk> Mirror<D> {
         let head = session.seal(&reply, DataDigest::of(&data), &mut self.rng);
         self.reply(caller, Datagram { to: vec![(delivery.from, head)], data: Bytes::from(data) });
         self.store.spill()
-    }
-
-    /// See [`MirrorState::rules_out`].
-    fn ruled_out(&self) -> Vec<Address> {
-        let down = self.pool.nodes().iter().filter(|node| !node.up);
-        let down = down.filter_map(|node| Some(node.keys.as_ref()?.address()));
-        down.filter(|&mirror| self.registers.knows_to_share_all_journals(mirror)).collect()
     }
 
     pub fn register_keys(&self) -> impl Iterator<Item = Address> {

@@ -20,7 +20,6 @@ use crate::{
     Error,
     calls::is_new_redirect,
     machine::has_gone_back,
-    policy,
     store::{Change, Record, Store},
 };
 use neighbours::Neighbours;
@@ -32,10 +31,8 @@ use sealrun_protocol::{
         Bulletin, Cursor, Exchange, MAX_BULLETIN_BYTES, MAX_SUCCESSIONS, Put, Query, Registers,
         Value,
     },
-    left::is_tray,
     mirror::Redirect,
     old_claims::{Batch, check},
-    placement::REPLICATION_FACTOR,
     route::{Datagram, Delivery, LinkCommand, LinkEvent, Route},
 };
 use sealrun_storage::Disk;
@@ -127,12 +124,6 @@ impl Keeper {
         if restore != self.neighbours.restore {
             self.peers.forget_joins();
         }
-    }
-
-    /// Whether that mirror has said that it is no journal's only member.
-    pub fn knows_to_share_all_journals(&self, mirror: Address) -> bool {
-        self.has_merged()
-            && self.peers.neighbours().any(|it| it.mirror == Some(mirror) && it.shares_all_journals)
     }
 
     /// Gives back the vote that reboots have taken. Returns `false` if a known restore has.
@@ -397,11 +388,7 @@ impl Keeper {
         }
         let (is_last, has_vote) = (self.next_value(cursor).is_none(), self.has_vote());
         let saw_it_join = self.peers.saw_join(mirror).then_some(true);
-        // Among fewer nodes, a new worker could still choose this mirror alone.
-        let may_share = is_last && self.peers.neighbours().count() + 1 >= REPLICATION_FACTOR;
-        let shares_all_journals = (may_share && !has_a_journal_alone(store)?).then_some(true);
-        let head =
-            Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join, shares_all_journals };
+        let head = Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join };
         let head = Envelope::Registers(head).encode();
         let to = vec![(Route::control(mirror), head)];
         Ok(Some(Datagram { to, data: codec::encode(&page).into() }))
@@ -432,24 +419,6 @@ impl Changes {
         }
         self.newest = Some(slot);
     }
-}
-
-fn has_a_journal_alone<D: Disk>(store: &mut Store<D>) -> Result<bool, Error> {
-    let mut without_chain = Vec::new();
-    for (worker, log) in &store.index.workers {
-        match &log.acceptor {
-            _ if log.bytes == 0 || is_tray(worker) || is_register(log) => {}
-            Some(acceptor) if acceptor.chain().newest().seats.len() < 2 => return Ok(true),
-            Some(_) => {}
-            None => without_chain.push(*worker),
-        }
-    }
-    for worker in without_chain {
-        if policy::members(store, worker)?.len() < 2 {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Adds the bulletins to an answer.

@@ -21,9 +21,6 @@ pub struct Neighbour {
     /// It was added to the list under this mirror's eyes, and has had no other mirror since.
     #[n(2)]
     pub is_added: bool,
-    /// It has said that no journal has it as its only member.
-    #[n(3)]
-    pub shares_all_journals: bool,
 }
 
 #[derive(Default, PartialEq, Eq, Encode, Decode)]

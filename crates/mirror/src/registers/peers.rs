@@ -126,7 +126,7 @@ impl Peers {
                 self.iter().next().is_some() || self.is_earlier_whole && !self.earlier.is_empty()
             }
         };
-        Neighbour { node: node.into(), mirror, is_added, shares_all_journals: false }
+        Neighbour { node: node.into(), mirror, is_added }
     }
 
     /// Returns the number to pass to [`Self::is_majority_read`].
@@ -145,9 +145,7 @@ impl Peers {
 
     /// Call it once the page's values are stored.
     pub fn handle_page(&mut self, page: &Exchange, now: Duration) {
-        let &Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join, shares_all_journals } =
-            page
-        else {
+        let &Exchange::Page { nonce, cursor, is_last, has_vote, saw_it_join } = page else {
             return;
         };
         for peer in self.peers.iter_mut().flatten() {
@@ -158,9 +156,6 @@ impl Peers {
             }
             if is_last {
                 (peer.read_for, peer.admits) = (read, has_vote && saw_it_join == Some(true));
-                let shares = shares_all_journals == Some(true);
-                self.has_news |=
-                    std::mem::replace(&mut peer.seen.shares_all_journals, shares) != shares;
             }
             if !is_last || read < self.newest_read {
                 peer.due_at = now;

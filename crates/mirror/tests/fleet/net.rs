@@ -139,7 +139,6 @@ impl Net {
             is_last: true,
             has_vote: true,
             saw_it_join: None,
-            shares_all_journals: None,
         };
         let (head, none) = (Envelope::Registers(page).encode(), Vec::<u64>::new());
         let data = codec::encode(&(values, none)).into();

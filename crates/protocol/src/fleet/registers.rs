@@ -81,9 +81,6 @@ pub enum Exchange {
         /// The sender has seen the asker's node join the cluster, with the disk that it has now.
         #[n(4)]
         saw_it_join: Option<bool>,
-        /// In the last page: the sender knows of three nodes or more, and is no journal's only member.
-        #[n(5)]
-        shares_all_journals: Option<bool>,
     },
 }
 

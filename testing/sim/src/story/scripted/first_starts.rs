@@ -5,27 +5,10 @@ use crate::{
     Violation,
     dice::Dice,
     story::Story,
-    world::{Site, Stop, Who, World},
+    world::{Site, Who, World},
 };
 
 const SERVED: &str = "state: a worker began to serve";
-
-#[test]
-fn a_new_worker_starts_while_a_node_is_down() -> Result<(), Violation> {
-    for (nodes, down) in [(3, 0), (3, 2), (4, 0), (4, 1), (4, 2), (4, 3)] {
-        let mut story = Story::before_the_first_start(nodes)?;
-        story.world.switch_off(Who::Node(down));
-        story.world.stop(Who::Node((down + 1) % nodes), Stop::Kill);
-        story.world.run_for(30 * SECOND)?;
-        story.world.switch_on(WORKER);
-        story.run_a_new_job()?;
-        story.run_reagent("FC1")?;
-        story.world.switch_on(Who::Node(down));
-        story.calm()?;
-        story.audit()?;
-    }
-    Ok(())
-}
 
 #[test]
 fn a_backup_from_before_the_first_start_waits_for_a_sole_mirror() -> Result<(), Violation> {
@@ -42,18 +25,19 @@ fn a_backup_from_before_the_first_start_waits_for_a_sole_mirror() -> Result<(), 
     story.assert_backup_awaits(backup, 0)
 }
 
-/// The third node has never heard of the worker, and the second has forgotten it.
+/// The other two have their votes on registers again, and know nothing of the worker.
 #[test]
-fn a_backup_from_before_the_first_start_believes_no_rebooted_node() -> Result<(), Violation> {
+fn a_backup_from_before_the_first_start_waits_for_the_only_witness() -> Result<(), Violation> {
     let mut story = Story::before_the_first_start(3)?;
-    let (backup, snapshot) = (story.site(), story.world.nodes[1].disk.copy());
-    story.world[Who::Node(2)].is_off = true;
-    story.world.stop(Who::Node(2), Stop::Kill);
+    let backup = story.site();
+    let snapshots = [1, 2].map(|node| (node, story.world.nodes[node].disk.copy()));
     story.world.switch_on(WORKER);
     story.run_a_new_job()?;
-    [WORKER, Who::Node(0)].into_iter().for_each(|who| story.world.switch_off(who));
-    story.world.swap_mirror_disk(1, &snapshot);
-    story.world.switch_on(Who::Node(2));
+    story.world.switch_off(WORKER);
+    story.world.mail.hold(|_| true);
+    snapshots.iter().for_each(|(node, disk)| story.world.swap_mirror_disk(*node, disk));
+    story.world.run_for(10 * SECOND)?;
+    assert!(story.world.nodes.iter().all(|it| it.mirror().is_some_and(|it| it.stats().has_vote)));
     story.assert_backup_awaits(backup, 0)
 }
 

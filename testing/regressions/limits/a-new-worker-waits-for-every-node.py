@@ -1,7 +1,6 @@
 """A new worker starts while one node of three is down. CONTROL=1 leaves all up."""
 
 from mirrors import *
-from reboots import RebootRig
 
 
 def case_one_node_is_down():
@@ -14,18 +13,6 @@ def case_one_node_is_down():
         rig.cli("worker", "init", "--dir", "w", *rig.relay_flags(None), "--owner", owner)
         rig.start_worker("w")
         until(lambda: status(rig)["state"] == "serving", "the new worker's start", 20)
-
-
-def case_another_has_lost_power_and_the_host_vouches():
-    with RebootRig(relays=3) as rig:
-        owner = rig.add_user()
-        rig.add_worker("earlier", owner)
-        rig.kill("relay2"), rig.cut_power("relay0"), rig.start_relay(0)
-        rig.cli("relay", "vouch", "--dir", rig.dir / "relay0")
-        rig.folders["w"] = rig.dir / "w"
-        rig.cli("worker", "init", "--dir", "w", *rig.relay_flags(None), "--owner", owner)
-        rig.start_worker("w")
-        until(lambda: status(rig)["state"] == "serving", "the new worker's start", 60)
 
 
 main(globals())
