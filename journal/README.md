@@ -235,6 +235,7 @@ keeper is a shim.
 | [Bringing back the parked work](bringing-back-parked-work.md) | How pools, trees and sets were merged with two rounds of fixes, and what showed each skipped rule. |
 | [The review of trees and spools](review-of-trees-and-spools.md) | What a second reader found in the merged paths for results and inputs. |
 | [A second reading of pools](second-reading-of-pools.md) | What a second reader found in pools, pins and three hosts. |
+| [The review of functions, the service and sweeps](review-of-functions-and-sweeps.md) | What a second reader found in Python functions, events, retries and abandoning, and what held. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
 

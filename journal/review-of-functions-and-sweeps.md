@@ -15,7 +15,7 @@ It found no second run and no lost result. Most trials ran once, on a machine wi
 | Ends came up to an hour late. | The home lists jobs by their dates. With 70 jobs dated a minute ahead, a follower had not told of 9 of the next 10. | A look goes past jobs that are dated ahead. |
 | The executor reads a path after `submit` has returned. | A loop that rewrote one file for 20 calls got the last contents, or none. | The manual says so. Bytes and arrays are copied at once. |
 | A module can be shadowed. | A file of the same name, added earlier on `PYTHONPATH`, ran with no reload. | The manual says so. |
-| A home can show an old failure. | A copied home still showed a keyed row as failed after another's retry had succeeded. `--retry-failed` there found the retry, and ran nothing. | The manual says so. |
+| A home can show an old failure. | A copied home still showed a keyed row as failed after another's retry had succeeded. `--retry-failed` there found the retry, and ran nothing. | It is a [known issue](../docs/known-issues.md#an-answer-can-surprise-you). |
 
 The first three fixes were tried again on real jobs. The reader only read the next two.
 The manual also lacked that `sys.exit(0)` returns `None`, that leaving from `result()` takes a second Ctrl-C, and that retries wait while only a set-aside member is on.
@@ -29,7 +29,7 @@ The manual also lacked that `sys.exit(0)` returns `None`, that leaving from `res
 | Values | 250 floats came back bit for bit. So did the order of keys, -0.0, control characters and 3,000 pieces of bytes. Too deep a value, `os._exit(0)` and closed descriptors each failed the job. |
 | Inside a function | Pools by fork, spawn and fork server, and threads that outlive the call. Two users never shared an importer, and each job's `HOME` was empty. |
 | Reloads | An edit or a switched link made jobs wait. A syntax error failed them with its traceback. |
-| The executor | 150 calls with arrays on a pool were right through kills of a node, the host and a member. Scripts that ended without `shutdown` waited for their jobs. Over 16,000 calls of an endless `map`, the process had 94, 99, 101 and 103 MiB at each 4,000, which is too short a run to show that it levels off. |
+| The executor | 150 calls with arrays on a pool were right through kills of a node, the host and a member. Scripts that ended without `shutdown` waited for their jobs. An endless `map` of a trivial command had 96, 99, 102, 102 and 103 MiB at each 10,000 calls. |
 | Submissions over HTTP | 16 at once with one key, with one key and other parameters, and with no key. Eight at once of one reagent to two workers, six times. 30 callers that hung up and repeated. Each started once. |
 | Files over HTTP | Names with a pattern's characters, and 150 MB after three dropped fetches and with three at once. |
 | Events | Three followers printed the same lines, and the last state of all 369 jobs, through restarts of the worker, the node and the server. Aliases, replaced, deleted and shared jobs were told, and so was an end that only the mirrors had. Deleting the log cut its followers off with an error. |
