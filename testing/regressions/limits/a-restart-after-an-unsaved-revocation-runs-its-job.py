@@ -46,6 +46,19 @@ def case_nothing_starts_until_it_is_repeated():
         need(not rig.job("worker", "status", *at).get("pauses"), "the next restart pauses it again")
 
 
+def case_a_pause_and_its_resume_do_not_end_that_wait():
+    with Rig() as rig:
+        fill, at = revoke_unsaved(rig)
+        rig.kill("w"), fill.unlink()
+        rig.start_relay(0), start(rig)
+        rig.cli("worker", "pause", *at)
+        for pause in rig.job("worker", "resume", *at)["pauses"]:
+            need("Repeat that command" in pause["waiting_for"], f"the pause is {pause}")
+            rig.cli("worker", "revoke", *at, "bob")
+            rig.cli("worker", "resume", *at, pause["id"])
+        bob_stays_stopped(rig)
+
+
 def case_one_that_was_confirmed_later_pauses_nothing():
     with Rig() as rig:
         fill, at = revoke_unsaved(rig)

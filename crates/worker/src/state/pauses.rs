@@ -67,11 +67,13 @@ impl Pauses {
     }
 
     /// Whoever looked into an earlier pause of the same scope has not seen this one's cause, so
-    /// that pause's ID ends with it.
+    /// that pause's ID ends with it. Nor need they know of an unsaved command, so that cause stays.
     pub fn with(&self, new: Pause) -> Self {
-        let mut others = self
-            .without(|pause| pause.task == new.task && pause.is_after_gap() == new.is_after_gap());
-        others.0.push(new);
+        let is_replaced =
+            |pause: &Pause| pause.task == new.task && pause.is_after_gap() == new.is_after_gap();
+        let inherited = self.iter().find(|it| is_replaced(it)).and_then(|it| it.is_for_unsaved);
+        let mut others = self.without(is_replaced);
+        others.0.push(Pause { is_for_unsaved: new.is_for_unsaved.or(inherited), ..new });
         others
     }
 
