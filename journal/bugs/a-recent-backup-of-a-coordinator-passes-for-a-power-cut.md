@@ -6,7 +6,7 @@
 
 **Cause.** The journal alone cannot tell that from a power cut, so no census began.
 
-**Fix.** The worker's folder has an `origin`, as a mirror's store does: a file that names its own inode and time of birth. The host makes it anew whenever a change of its book
+**Fix.** The worker's journal has an `origin`, as a mirror's store does: a file that names its own inode and time of birth. The host makes it anew whenever a change of its book
 is committed, so even a backup that is written into the same files does not fit. A start that finds a copy begins a census. Three hosts need none, since their pins vouch for the log.
 
 **Not chosen.** The folder's own inode, which a restore in place keeps. Treating every worker's copied folder as a disk that went back, which would make each move wait for all three mirrors.

@@ -12,18 +12,18 @@ def reboot_the_host(rig):
         memo.unlink()
 
 
-def restore(*command):
+def restore(*command, part="."):
     with Rig() as rig:
         volume = node_on_a_volume(rig, 0)
         two_instruments(rig)
         with hidden_afterwards(rig, volume, not os.environ.get("CONTROL")):
             copy_live("cp", "-aT", rig.dir / "hub", rig.dir / "backup")
-            origin = lambda: [it.read_bytes() for it in rig.dir.glob("hub/origin")]
+            origin = lambda: [it.read_bytes() for it in rig.dir.glob("hub/**/origin")]
             before = origin()
             rig.cli("run", "seq", *FC1, user="ada")
             until(lambda: not before or origin() != before, "the renewal")
             rig.kill("seq"), rig.kill("seq2"), rig.kill("hub")
-        subprocess.run([*command, "backup/.", "hub"], cwd=rig.dir, check=True)
+        subprocess.run([*command, f"backup/{part}/.", f"hub/{part}"], cwd=rig.dir, check=True)
         reboot_the_host(rig)
         rig.start_worker("hub"), rig.start_worker("seq2")
 
@@ -46,6 +46,10 @@ def case_by_rsync():
 
 def case_by_cp_into_the_same_files():
     restore("cp", "-r", "--no-preserve=timestamps")
+
+
+def case_only_its_journal():
+    restore("rsync", "-ac", "--delete", part="journal")
 
 
 main(globals())
