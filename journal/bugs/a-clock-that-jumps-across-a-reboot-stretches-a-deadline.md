@@ -10,6 +10,7 @@
 over 5 minutes too late, it waits and says so. It is sent once the worker must refuse it, which spends no key. Repeating a command with a key makes a new request at once.
 
 **What failed.** The first version saved that verdict for good. In the simulator, a worker whose time was in dispute then had sound requests withheld. They are now judged again every 5 s.
+That [forgot too much](../review-of-one-node-down.md#what-it-found), so the verdict is saved if the client's own clock has gone back.
 
 **Not chosen.** Sending it straight to the worker while its true lifetime lasts. That would spare some waits, but a relay could hold it back until the stretched deadline.
 

@@ -3,9 +3,9 @@
 //! Across a reboot, a clock that has jumped ahead passes for time gone by, and stretches the deadline of a
 //! request that is made while nobody can be reached. So such a request leaves only once the worker or
 //! its mirrors have told the time. One that seems stretched waits until their time has caught up with this
-//! machine's, or has passed its deadline.
+//! machine's, or has passed its deadline. If this machine's clock has gone back since, only the deadline will do.
 
-use super::{Book, Boot, Core, Entry, Fact};
+use super::{Book, Boot, Core, Entry, Fact, Record};
 use minicbor::{Decode, Encode};
 use sealrun_protocol::{Address, JobId, Now, limits::MAX_SKEW_MS};
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +22,19 @@ pub struct Guess {
     /// When it was made.
     #[n(1)]
     boot: Option<Boot>,
+    /// The clock has been seen to go back since, which no later boot could tell. Never `Some(false)`.
+    #[n(2)]
+    was_ahead: Option<bool>,
+}
+
+impl Guess {
+    /// The clock may have been put right since, which a network often does at once.
+    fn corrected(&self, made_ms: u64, boot: Option<Boot>) -> u64 {
+        match self.boot.zip(boot).filter(|(then, now)| then.id == now.id) {
+            Some((then, now)) => (made_ms + now.began_ms).saturating_sub(then.began_ms),
+            None => made_ms,
+        }
+    }
 }
 
 /// The requests that the gate has held back, by worker.
@@ -30,7 +43,7 @@ pub(super) type Unchecked = BTreeMap<Address, BTreeSet<JobId>>;
 impl Book {
     /// What must be saved with a request that is dated now, if anything.
     pub(super) fn guess(&self, worker: Address, lifetime_ms: u64, now: Now) -> Option<Fact> {
-        let guess = || Fact::Guessed(Guess { lifetime_ms, boot: self.boot() });
+        let guess = || Fact::Guessed(Guess { lifetime_ms, boot: self.boot(), was_ahead: None });
         (!self.knows_time_at(worker, now)).then(guess)
     }
 
@@ -44,17 +57,24 @@ impl Book {
         let deadline_ms = entry.request.as_ref()?.0.deadline_ms;
         if pinned.card.as_ref()?.time_ms >= deadline_ms {
             return Some(false);
+        } else if guess.was_ahead.is_some() {
+            return Some(true);
         } else if !self.knows_time_at(entry.worker, now) {
             return pinned.lacks_clocks.then_some(false);
         }
-        // The clock may have been put right since, which a network often does at once.
-        let made_ms = match guess.boot.zip(self.boot()).filter(|(then, now)| then.id == now.id) {
-            Some((then, now)) => (made_ms + now.began_ms).saturating_sub(then.began_ms),
-            None => made_ms,
-        };
+        let made_ms = guess.corrected(made_ms, self.boot());
         let latest_ms = made_ms + guess.lifetime_ms + MAX_SKEW_MS;
         let is_stretched = self.local_ms(entry.worker, deadline_ms) > latest_ms;
         Some(is_stretched || made_ms > now.wall_ms + MAX_SKEW_MS)
+    }
+
+    /// What must be saved for a misdated request, if the clock has gone back since it was made.
+    fn setback(&self, job: JobId, now: Now) -> Option<Fact> {
+        let entry = self.job(job)?;
+        let (guess, made_ms) = (*entry.guess.as_deref()?, entry.made_ms?);
+        let latest_ms = guess.corrected(made_ms, self.boot()).min(now.wall_ms) + MAX_SKEW_MS;
+        (guess.was_ahead.is_none() && made_ms > latest_ms)
+            .then_some(Fact::Guessed(Guess { was_ahead: Some(true), ..guess }))
     }
 }
 
@@ -67,7 +87,12 @@ impl Core {
                 match self.book.job(job).map_or(Some(false), |it| self.book.is_misdated(it, now)) {
                     None => break,
                     Some(false) => self.bring_up(vec![job]),
-                    Some(true) => self.hold(job, STRETCHED.into(), now),
+                    Some(true) => {
+                        if let Some(fact) = self.book.setback(job, now) {
+                            self.save(Record::Job(job, fact));
+                        }
+                        self.hold(job, STRETCHED.into(), now);
+                    }
                 }
                 self.inquiries.unchecked.entry(worker).and_modify(|jobs| _ = jobs.remove(&job));
                 has_news = true;
