@@ -76,16 +76,18 @@ def case_a_lost_copy_is_made_again():
 
 def case_a_job_whose_input_is_gone_fails_without_starting():
     with lab() as (rig, _):
-        rig.cli("worker", "pause", "--dir", rig.dir / "ws0")
+        # A paused member may still fetch it, and any node may have a copy on its way.
+        rig.cli("worker", "stop", "--wait", "--dir", rig.dir / "ws0")
+        rig.processes.pop("ws0").wait()
         submit(rig, "K", 10)
-        nodes = holders(rig)
-        for index in nodes:
+        need(holders(rig), "no node has the input")
+        for index in range(3):
             rig.kill(f"relay{index}")
-            for file in (rig.dir / f"relay{index}").glob("**/blobs/*/*"):
-                file.unlink()
-        for index in nodes:
+        for file in rig.dir.glob("relay*/**/blobs/*/*"):
+            file.unlink()
+        for index in range(3):
             rig.start_relay(index)
-        rig.cli("worker", "resume", "--dir", rig.dir / "ws0")
+        rig.start_worker("ws0")
         job = rig.job("wait", "cpu/K", "--wait", "120s")
         need((job["state"], job["started"]) == ("failed", False), f"{job}")
         rig.cli("submit", "cpu", "digest", "reads=K", "--key", "K", "--replace", "--wait", "60s")
