@@ -236,6 +236,7 @@ keeper is a shim.
 | [The review of trees and spools](review-of-trees-and-spools.md) | What a second reader found in the merged paths for results and inputs. |
 | [A second reading of pools](second-reading-of-pools.md) | What a second reader found in pools, pins and three hosts. |
 | [The review of functions, the service and sweeps](review-of-functions-and-sweeps.md) | What a second reader found in Python functions, events, retries and abandoning, and what held. |
+| [The review of work with one node down](review-of-one-node-down.md) | Three second runs, a late start and a refuted limit, what held, and which tests were eased. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
 

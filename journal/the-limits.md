@@ -110,7 +110,7 @@ once would. The script allows one such for each slot.
 
 ## Six more, which were bugs
 
-Each of these was listed as a bug. A model mended what it could, and argues here that no safe default removes the rest. Nobody else has yet tried to refute them.
+Each of these was listed as a bug. A model mended what it could, and argues here that no safe default removes the rest. [Another](review-of-one-node-down.md#the-limits) refuted the twelfth, and found faults in three of the fixes.
 
 ### 10. An exact clone drives an instrument without keys
 
@@ -146,7 +146,7 @@ A part is freed only when it is on the worker's disk and on a quorum, which is a
 | Keep the files, and let the sealed copies make way, as a tree does. | That moves the loss to just after the outcome, when the files turn into the copies. The user has then been told `succeeded`, where now they are told `interrupted`. It needs two holders and a client of this release. |
 | Keep the sealed copy in the run folder. | That folder is left out of backups only by advice, and the units mount the two apart. |
 
-**This is the closest of the six,** since the second option does shorten the time at risk. **Ran:** a restore of the worker or of its only node loses nothing. After both, no holes are delivered, the file is named and the key stays spent.
+**It is refuted, and is an open bug.** With the second option forced, the same fault on three nodes loses nothing. **Ran** without it: a restore of the worker or of its only node loses nothing. After both, no holes are delivered, the file is named and the key stays spent.
 
 ### 13. A crash follows a job's end
 
