@@ -58,3 +58,5 @@ The changes to trees' holes and to a backup's blob were only read.
 | A trusted folder keeps its holes, and the test of a tree's holes has moved. | As strict. Two tests replace the first, and cover both kinds of folder. |
 | Two stories of left jobs keep their client in one boot, and the simulated user cancels a misdated request. | Somewhat weaker. After any fault of any clock, a sound request that is held by mistake no longer fails a seed. |
 | The excuses in the random stories, from "Ask of six stories only what the manual promises". | None touches the check of second runs. The widest allows a new epoch after any drain while any node is damaged, even if three members remain. |
+| `inputs-pass-the-host-by` stops its member, and empties all three nodes, before it expects an input to be gone. | As strict. Its assertions are the same, and the old set-up could leave a copy. It now also restarts every node and the member. |
+| `commits_are_spaced_further_only_while_they_stay_late` expects a short gap after one hang. | As strict. That is the intended change, and the test adds an exact value for a second late commit. |
