@@ -122,7 +122,11 @@ def lying_mirrors(rig: Rig) -> None:
             for daemon in rig.relays + [worker] * restart:
                 daemon.start()
             after = f"when all mirrors {name}" + " while the worker restarts" * restart
+            # What is signed before the worker sees the lie waits for its owner. A receipt needs a commit
+            # on the mirrors, so it shows that the worker has heard them.
+            early = rig.person().submit(f"early {after}".replace(" ", "-"))["job"]
             rig.expect_work(39, rig.person(), after)
+            rig.expect_job(39, f"the first job runs {after}", rig.person().wait(early), state="succeeded")
             past.expect(39, after)
             revoked.run("revoked", "--wait=2s")
     gate.open()
