@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import concurrent.futures
 import json
+import os
 import shutil
 import sys
 import tempfile
@@ -18,6 +19,7 @@ from threading import Lock, Thread
 from typing import Any
 
 from . import _native, _operations
+from ._blocking import _result
 from ._errors import Error, JobError, translated
 from ._operations import BaseClient, Folder
 from ._types import Job, Priority, Spec, parse_job
@@ -75,17 +77,18 @@ class Executor(concurrent.futures.Executor):
         self._unsent: deque[Future] = deque()
         self._cancelled: deque[Future] = deque()
         self._open: set[Future] = set()
+        self._texts: dict[str, set[str]] | None = None
         # Only the executor's thread uses these.
         self._waiting: dict[int, _Steps] = {}
         self._is_saving = False
-        self._texts: dict[str, set[str]] | None = None
         self._thread = Thread(target=self._serve, name="sealrun-executor", daemon=True)
         self._thread.start()
         atexit.register(self.shutdown)
 
     def submit(self, task: str, /, **params: Any) -> Future:  # type: ignore[override]
-        """Returns at once. A file parameter takes a path, a URL, bytes or a NumPy array.
+        """A file parameter takes a path, a URL, bytes or a NumPy array.
 
+        It returns once it has copied those, so the caller may then change or delete them.
         The future raises `Failed`, `Refused` or another `JobError` unless the job succeeds.
         """
         if not isinstance(task, str):
@@ -100,7 +103,11 @@ class Executor(concurrent.futures.Executor):
             # The script may change its working folder before the job is saved.
             future = Future(self, (_operations._spec(spec), Path.cwd()), files)
             self._open.add(future)
-        self._tell(self._unsent, future)
+        try:
+            if any(_may_be_path(value) for name, value in params.items() if name not in files):
+                self._save_now(future)
+        finally:
+            self._tell(self._unsent, future)
         return future
 
     def map(  # type: ignore[override]
@@ -169,9 +176,28 @@ class Executor(concurrent.futures.Executor):
             self._waiting[token := next(self._numbers)] = steps
             call.report_to(self._completions, token)
 
+    def _save_now(self, future: Future) -> None:
+        """In the caller's thread, since a future's callback cannot wait for the executor's."""
+        try:
+            for _ in self._save([future]):
+                pass
+        except BaseException:
+            # After Ctrl-C, nothing else would end it.
+            future.cancel()
+            self._end(future)
+            raise
+
     def _send(self, futures: list[Future]) -> _Steps:
         """One save at a time, so that the calls which come meanwhile share the next."""
-        self._is_saving = True
+        if unsaved := [future for future in futures if future._spec and not future.request]:
+            self._is_saving = True
+            yield from self._save(unsaved)
+            self._is_saving = False
+        if saved := {future.request: future for future in futures if future.request}:
+            yield from self._follow(saved)
+
+    def _save(self, futures: list[Future]) -> _Steps:
+        """Gives each a request, which has its own copy of the inputs, or ends it."""
         try:
             with translated():
                 if self._texts is None and any(future._inputs for future in futures):
@@ -179,18 +205,16 @@ class Executor(concurrent.futures.Executor):
                     yield asked.call
                     self._texts = {
                         task.name: {param.name for param in task.params if param.type != "file"}
-                        for task in asked.finish(asked.call.result()).tasks
+                        for task in asked.finish(_result(asked.call)).tasks
                     }
                 futures = [future for future in futures if self._is_wanted(future)]
                 call = self._client._native.save_each([future._spec for future in futures])
                 yield call
-                answers = json.loads(call.result()[0])
+                answers = json.loads(_result(call)[0])
         except Exception as error:
             for future in futures:
                 self._end(future, error=error)
             return
-        finally:
-            self._is_saving = False
         for future, answer in zip(futures, answers, strict=True):
             if "Err" in answer:
                 self._end(future, error=_refusal(*answer["Err"]))
@@ -198,7 +222,6 @@ class Executor(concurrent.futures.Executor):
             future.request = answer["Ok"]
             if future.cancelled():
                 self._tell(self._cancelled, future)
-        yield from self._follow({future.request: future for future in futures if future.request})
 
     def _is_wanted(self, future: Future) -> bool:
         """Ends one that is not."""
@@ -267,6 +290,13 @@ class Executor(concurrent.futures.Executor):
             future.set_exception(error) if error else future.set_result(value)
         with self._lock:
             self._open.remove(future)
+
+
+def _may_be_path(value: object) -> bool:
+    """Only the task knows which of its parameters are files, and any text may name one."""
+    if isinstance(value, list | tuple):
+        return any(map(_may_be_path, value))
+    return isinstance(value, os.PathLike) or os.path.lexists(_operations._text("", value))
 
 
 def _take(queue: deque[Future], most: int) -> list[Future]:
