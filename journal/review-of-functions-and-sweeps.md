@@ -13,8 +13,8 @@ It found no second run and no lost result. Most trials ran once, on a machine wi
 | A duration lost its unit. | NumPy's `timedelta64` is an integer type, so 5 ns came back as 5. | It is refused. |
 | A follower waited for good. | After `rotate-key`, an open `/v1/events` stayed silent, while other calls got 403. | The server exits. |
 | Ends came up to an hour late. | The home lists jobs by their dates. With 70 jobs dated a minute ahead, a follower had not told of 9 of the next 10. | A look goes past jobs that are dated ahead. |
-| The executor reads a path after `submit` has returned. | A loop that rewrote one file for 20 calls got the last contents, or none. | The manual says so. Bytes and arrays are copied at once. |
-| A module can be shadowed. | A file of the same name, added earlier on `PYTHONPATH`, ran with no reload. | The manual says so. |
+| The executor reads a path after `submit` has returned. | A loop that rewrote one file for 20 calls got the last contents, or none. | It was [fixed later](bugs/the-executor-read-a-path-after-submit-had-returned.md). |
+| A module can be shadowed. | A file of the same name, added earlier on `PYTHONPATH`, ran with no reload. | It was [fixed later](bugs/a-namesake-ran-in-place-of-a-functions-module.md). |
 | A home can show an old failure. | A copied home still showed a keyed row as failed after another's retry had succeeded. `--retry-failed` there found the retry, and ran nothing. | It is a [known issue](../docs/known-issues.md#an-answer-can-surprise-you). |
 
 The first three fixes were tried again on real jobs. The reader only read the next two.

@@ -151,6 +151,39 @@ def test_bytes_arrays_and_long_values_travel_as_files(task, executor, side):
     assert executor.submit(name, code="value = data.read_bytes()", data=b"x").result(60) == b"x"
 
 
+@pytest.mark.parametrize("named", [Path, str, lambda it: [str(it)]], ids=["path", "text", "list"])
+@pytest.mark.parametrize("length", [1, 200_000])
+def test_a_path_may_change_once_it_is_submitted(task, executor, tmp_path, named, length):
+    path = tmp_path / "tile"
+    is_list = isinstance(named(path), list)
+    params = f'params.data = {{ type = "file", many = {json.dumps(is_list)} }}\n'
+    text = f"def do(data): return sum(data{'[0]' * is_list}.read_bytes())"
+    name = task(text=text, params=params)
+
+    def calls():
+        for number in range(20):
+            path.write_bytes(bytes([number]) * length)
+            yield {"data": named(path)}
+        path.unlink()
+
+    assert list(executor.map(name, calls(), timeout=60)) == [n * length for n in range(20)]
+
+
+def test_a_callback_can_submit_a_path(task, executor, tmp_path):
+    name, gate, later = task(), tmp_path / "gate", []
+
+    def follow_up(_):
+        later.append(executor.submit(name, code="value = data.read_text()", data=gate))
+        gate.unlink()
+
+    first = executor.submit(name, code=f"while not os.path.exists({str(gate)!r}): time.sleep(0.02)")
+    first.add_done_callback(follow_up)
+    gate.write_text("")
+    until(lambda: later)
+    assert later[0].result(60) == ""
+    assert "gate" in str(executor.submit(name, code="", data=gate).exception(60))
+
+
 def test_a_bad_call_fails_alone_and_says_why(task, executor):
     name = task("slots = 1")
     helper = "os.system(f'(while kill -0 {os.getpid()}; do sleep 0.1; done; exit 7) &')"
@@ -275,6 +308,18 @@ def test_a_changed_module_waits_for_a_reload(task, executor, client, cluster, tm
     cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
     assert second.result(60) == "new"
     assert second.job.definition != first.job.definition
+
+
+@pytest.mark.parametrize("warm", ["true", "false"])
+def test_a_namesake_of_the_module_runs_only_after_a_reload(task, executor, cluster, tmp_path, warm):
+    name, ran = task(f"warm = {warm}", "def do(code): return 'approved'"), tmp_path / "ran"
+    # Python prefers a package to the file beside it, as it does an earlier folder of PYTHONPATH.
+    (package := tmp_path / name).mkdir()
+    (package / "__init__.py").write_text(f"open({str(ran)!r}, 'w')\ndef do(code): return 'other'")
+    assert f"now finds '{package}/__init__.py'" in failure(executor.submit(name, code=""))
+    assert not ran.exists()
+    cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
+    assert executor.submit(name, code="").result(60) == "other"
 
 
 def test_a_reagents_function_runs_where_it_was_imported(task, cluster, home):

@@ -1,7 +1,7 @@
 """Calls a task's function. The worker's program carries this, and runs it with `python -c`.
 
-Its arguments are `MODE TARGET SECONDS COVERED…`. `find` prints the module's file. `once` answers one
-call in this process, and `serve` forks for each call until none has come for those seconds. Calls
+Its arguments are `MODE TARGET SECONDS FILE COVERED…`. `find` prints the module's `FILE`. `once` answers
+one call in this process, and `serve` forks for each call until none has come for those seconds. Calls
 arrive on standard input, which is a socket: see shim/function.rs.
 """
 
@@ -53,16 +53,17 @@ class Unfit(Exception):
     """The module or its value breaks a rule, which the message explains."""
 
 
-def find(module: str) -> None:
-    """It imports no package on the way, since this runs outside the sandbox."""
+def find(target: str) -> str:
+    """The module's file, if it has one. It imports no package on the way, as none is approved yet."""
+    module = target.split(":")[0]
     top, *parts = module.split(".")
     spec: ModuleSpec | None = find_spec(top)
     for part in parts:
         spec = spec and PathFinder.find_spec(part, list(spec.submodule_search_locations or []))
     if spec is None:
-        sys.exit(f"{sys.executable} has no module {module}")
+        raise Unfit(f"{sys.executable} has no module {module}")
     file = getattr(spec.loader, "archive", spec.origin) if spec.has_location else ""
-    sys.stdout.buffer.write(b"\0" + os.fsencode(file or ""))
+    return file or ""
 
 
 def read_from_source(covered: list[Path]) -> None:
@@ -77,7 +78,12 @@ def read_from_source(covered: list[Path]) -> None:
     SourceFileLoader.get_code = get_code  # type: ignore[method-assign, assignment]
 
 
-def load(target: str) -> Callable[..., object]:
+def load(target: str, approved: str) -> Callable[..., object]:
+    if (file := find(target)) != approved:
+        raise Unfit(
+            f"{target} was not called, as Python now finds {file!r} in place of the approved {approved!r}; "
+            "if that is meant, run `sealrun worker reload`"
+        )
     os.environ.setdefault("OMP_NUM_THREADS", os.environ.get("SEALRUN_CPUS", "1"))
     module, name = target.split(":")
     function: Callable[..., object] = getattr(importlib.import_module(module), name)
@@ -190,11 +196,11 @@ def seeders() -> list[Callable[[], object]]:
     return found
 
 
-def serve(channel: socket.socket, target: str, seconds: float) -> None:
+def serve(channel: socket.socket, target: str, approved: str, seconds: float) -> None:
     for name in JOB_VARIABLES:
         del os.environ[name]
     os.chdir("/")
-    function = load(target)
+    function = load(target, approved)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     check_import()
     flush()
@@ -300,12 +306,16 @@ def fail(error: Exception) -> NoReturn:
     os._exit(1)
 
 
-def main(mode: str, target: str, seconds: str = "0", *covered: str) -> None:
+def main(mode: str, target: str, seconds: str = "0", approved: str = "", *covered: str) -> None:
     del sys.argv[1:]
     # With `-c`, the working folder would come before every other module.
     sys.path[:] = filter(None, sys.path)
     if mode == "find":
-        return find(target.split(":")[0])
+        try:
+            sys.stdout.buffer.write(b"\0" + os.fsencode(find(target)))
+        except Unfit as error:
+            sys.exit(str(error))
+        return None
     read_from_source([Path(it).resolve() for it in covered])
     channel = socket.socket(fileno=os.dup(0))
     null = os.open(os.devnull, os.O_RDWR)
@@ -315,11 +325,11 @@ def main(mode: str, target: str, seconds: str = "0", *covered: str) -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     try:
         if mode == "serve":
-            return serve(channel, target, float(seconds))
+            return serve(channel, target, approved, float(seconds))
         with channel:
             files = receive(channel)
         call = read_call(files)
-        answer(load(target), call, files[0])
+        answer(load(target, approved), call, files[0])
     except Exception as error:
         fail(error)
 

@@ -1,8 +1,8 @@
 //! A task that calls a Python function, in place of a command.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -37,6 +37,9 @@ pub struct Function {
     /// its arguments.
     #[n(4)]
     pub params: Vec<(String, String, Option<usize>)>,
+    /// Its module's, which is covered. No other file of that name may be imported in its place.
+    #[n(5)]
+    file: Option<PathBuf>,
 }
 
 impl Function {
@@ -80,7 +83,7 @@ impl Function {
         let (reading, params) = (READINGS.fetch_add(1, Ordering::Relaxed), Vec::new());
         let trouble =
             Some("its module has not been looked for; run `sealrun worker reload`".into());
-        Ok(Self { target, warm, reading, trouble, params })
+        Ok(Self { target, warm, reading, trouble, params, file: None })
     }
 
     /// Asks the interpreter for the module's file. A built-in module has none.
@@ -106,7 +109,9 @@ impl Function {
         let found =
             found.map_err(|why| format!("{why}; mend that, and run `sealrun worker reload`"));
         self.trouble = found.clone().err();
-        found.map(|file| (!file.is_empty()).then(|| OsStr::from_bytes(&file).into()))
+        self.file =
+            Some(found?).filter(|it| !it.is_empty()).map(|it| OsString::from_vec(it).into());
+        Ok(self.file.clone())
     }
 
     /// Adds the parameters' texts to `args`.
@@ -132,7 +137,9 @@ impl Function {
     pub(crate) fn command(&self, interpreter: &str, covered: &[PathBuf]) -> Vec<String> {
         let mode = if self.warm.is_some() { "serve" } else { "once" };
         let seconds = self.warm.unwrap_or_default().as_secs_f64().to_string();
-        let own = [interpreter, "-c", SCRIPT, mode, &self.target, &seconds].map(String::from);
+        let file = self.file.as_ref().map(|it| it.to_string_lossy()).unwrap_or_default();
+        let own =
+            [interpreter, "-c", SCRIPT, mode, &self.target, &seconds, &file].map(String::from);
         own.into_iter().chain(covered.iter().map(|it| it.display().to_string())).collect()
     }
 }
