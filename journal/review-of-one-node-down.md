@@ -32,6 +32,7 @@ None of these was in a release, except the last.
 | A sheet was saved offline 12 true hours after a reboot, and two or three nodes returned. Also sheets for a far worker of 0.5.0. | The rows ran. |
 
 While a node waits for the holder of its mark, only its log says so. `relay status` calls it `in service`, `/readyz/quorum` answers 200, and a pending job names no reason.
+The first two were [fixed later](bugs/a-node-that-waits-for-its-marks-holder-says-that-it-is-ready.md).
 The changes to trees' holes and to a backup's blob were only read.
 
 ## The limits

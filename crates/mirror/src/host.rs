@@ -96,6 +96,7 @@ struct Shared {
 struct Exchange {
     stats: Stats,
     occupancy: Occupancy,
+    awaited_holder: Option<String>,
     usage: Vec<(Address, u64)>,
     register_keys: Vec<Address>,
     /// With the tick at which it was taken.
@@ -264,6 +265,11 @@ impl Handle {
         self.shared.exchange().occupancy
     }
 
+    /// See [`Mirror::awaited_holder`].
+    pub fn awaited_holder(&self) -> Option<String> {
+        self.shared.exchange().awaited_holder.clone()
+    }
+
     /// Blank if the mirror has made none just now, as when its disk hangs.
     pub fn census(&self) -> census::Report {
         let (report, taken_at) = &self.shared.exchange().census;
@@ -351,6 +357,7 @@ impl Shared {
             mirror.set_institutes(institutes);
         }
         (exchange.stats, exchange.usage) = (mirror.stats(), mirror.usage().collect());
+        exchange.awaited_holder = mirror.awaited_holder().map(String::from);
         exchange.register_keys = mirror.register_keys().collect();
         if let Some(workers) = exchange.over_quota.take() {
             mirror.set_over_quota(workers);

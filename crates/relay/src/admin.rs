@@ -4,6 +4,7 @@
 
 use crate::{
     Error,
+    disks::Obstacle,
     node::ask_for_verdict,
     policy::{Institute, Policy, Quota, Rule, token_digest},
     router::Membership,
@@ -311,7 +312,13 @@ fn status(report: &Report) -> Result<(), Error> {
         });
         return Ok(writeln!(out, "{status}")?);
     }
-    writeln!(out, "this node  {}", if draining { "draining" } else { "in service" })?;
+    let state = match &verdict.obstacle {
+        Some(Obstacle::MarkHolder(node)) => &format!("waiting for {node}"),
+        _ if draining => "draining",
+        Some(Obstacle::NotRunning) => "not answering",
+        _ => "in service",
+    };
+    writeln!(out, "this node  {state}")?;
     writeln!(out, "disks      {}", verdict.details())?;
     for known in &peers {
         let note = if known.draining { "  draining" } else { "" };

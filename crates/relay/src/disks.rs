@@ -42,6 +42,9 @@ pub enum Obstacle {
     Merging,
     #[n(5)]
     AllDraining,
+    /// This node's mirror serves nobody until that node has answered.
+    #[n(6)]
+    MarkHolder(#[n(0)] String),
 }
 
 impl Verdict {
@@ -171,6 +174,11 @@ impl fmt::Display for Obstacle {
             Self::AllDraining => {
                 write!(out, "every node is being drained, so none would keep the rosters and rules")
             }
+            Self::MarkHolder(node) => write!(
+                out,
+                "this node stores and serves nothing until {node}, which holds its mark, has \
+                 answered. Start that node, or if it is gone for good, run `sealrun relay forget URL`"
+            ),
             Self::Merging => write!(out, "a node is still merging rosters, rules and keys"),
         }
     }

@@ -124,8 +124,9 @@ async fn respond(
         "/readyz/quorum" if !shared.hub.with(|router, now| router.has_quorum(now)) => {
             text(StatusCode::SERVICE_UNAVAILABLE, "it does not hear a majority of the nodes\n")
         }
-        "/readyz" | "/readyz/quorum" if shared.hub.with(|router, now| router.is_ready(now)) => {
-            text(StatusCode::OK, "ready\n")
+        "/readyz" | "/readyz/quorum" if shared.is_ready() => text(StatusCode::OK, "ready\n"),
+        "/readyz" | "/readyz/quorum" if shared.awaited_holder().is_some() => {
+            text(StatusCode::SERVICE_UNAVAILABLE, "it waits for the node that holds its mark\n")
         }
         "/readyz" | "/readyz/quorum" => {
             text(StatusCode::SERVICE_UNAVAILABLE, "starting, cut off, slow, draining or stopping\n")

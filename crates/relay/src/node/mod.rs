@@ -151,7 +151,7 @@ impl Node {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.shared.hub.with(|router, now| router.is_ready(now))
+        self.shared.is_ready()
     }
 
     pub fn stats(&self) -> (Counters, Gauges) {
@@ -193,6 +193,16 @@ impl Node {
 }
 
 impl Shared {
+    /// A host takes this as leave to restart the next node, so the mirror must be serving too.
+    fn is_ready(&self) -> bool {
+        // In this order, since the router is ready only once the mirror is there to be asked.
+        self.hub.with(|router, now| router.is_ready(now)) && self.awaited_holder().is_none()
+    }
+
+    fn awaited_holder(&self) -> Option<String> {
+        lock(&self.mirror).clone()?.awaited_holder()
+    }
+
     /// A node that loses power closes no connection, so an all-clear needs every node's word since
     /// the question.
     async fn fresh_verdict(&self) -> Verdict {
@@ -209,7 +219,8 @@ impl Shared {
         let census = mirror.map(|mirror| mirror.census()).unwrap_or_default();
         // Or an all-clear from just before `relay drain` would pass for the end of that drain.
         let is_draining = self.store.is_draining();
-        let verdict = self.hub.with(|router, now| Verdict::new(router, census, now));
+        let mut verdict = self.hub.with(|router, now| Verdict::new(router, census, now));
+        verdict.obstacle = self.awaited_holder().map(Obstacle::MarkHolder).or(verdict.obstacle);
         match verdict.is_draining == is_draining {
             true => verdict,
             false => Obstacle::Uncounted(vec![self.me.url.clone()]).into(),

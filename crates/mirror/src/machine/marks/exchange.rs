@@ -111,6 +111,12 @@ impl Marks {
         matches!(self.phase, Phase::Redeeming(..))
     }
 
+    /// The node whose answer it needs before it serves.
+    pub fn awaited_holder(&self) -> Option<&str> {
+        let Phase::Redeeming(_, ticket) = &self.phase else { return None };
+        Some(ticket.holder.1.as_deref().unwrap_or_default())
+    }
+
     pub fn is_stopping(&self) -> bool {
         matches!(self.phase, Phase::Stopping(..))
     }

@@ -53,6 +53,11 @@ impl<D: Disk> Mirror<D> {
         self.marks.is_stopping()
     }
 
+    /// The node with which it has left a mark, while it serves nobody for lack of that one's answer.
+    pub fn awaited_holder(&self) -> Option<&str> {
+        self.marks.awaited_holder()
+    }
+
     /// The one kind of delivery that a mute mirror takes.
     pub(super) fn handle_while_mute(&mut self, delivery: &Delivery, now: Now) -> Result<(), Error> {
         if let Ok(Envelope::Copies) = Envelope::decode(&delivery.head)
