@@ -100,12 +100,16 @@ class Storm:
             rig.recover(on=name)
             resume(name)
 
+        def reboot(name: str) -> None:
+            restart(partial(Daemon.kill, shims=True), rig.workers[name])
+            resume(name)
+
         def resume(name: str) -> None:
-            """The owner's word that no other copy still holds an instrument."""
-            until("a worker to serve from another disk", rig.workers[name].is_mirrored)
+            """The owner's word that no lost run or other copy still holds an instrument."""
+            until("a worker to serve again", rig.workers[name].is_mirrored)
             rig.admin("resume", on=name)
 
-        kill, crash = partial(Daemon.kill, shims=False), partial(Daemon.kill, shims=True)
+        kill = partial(Daemon.kill, shims=False)
         faults: dict[str, Callable[[], None]] = {
             "a node is killed": partial(restart, kill, random.choice(rig.relays)),
             "all nodes are killed": partial(restart, kill, *rig.relays),
@@ -115,7 +119,7 @@ class Storm:
         for name, worker in rig.workers.items():
             faults[f"{name} is killed"] = partial(restart, kill, worker)
             faults[f"{name} is stopped"] = partial(restart, Daemon.stop, worker)
-            faults[f"{name} crashes"] = partial(restart, crash, worker)
+            faults[f"{name} crashes"] = partial(reboot, name)
             faults[f"{name} is restored"] = partial(restore, name)
             faults[f"{name} loses its disk"] = partial(rebuild, name)
         faults |= self.more_faults
