@@ -21,7 +21,7 @@ use member::{Member, Recall};
 use placement::Leanings;
 use sealrun_protocol::{
     Address, Amount, Envelope, Epoch, Hash, Identity, JobId, Rng,
-    fleet::Grant,
+    fleet::{Grant, Kind, Roster},
     job::Verdict,
     limits::MAX_LIFETIME_MS,
     message::{ClientMessage, Stream, WorkerMessage},
@@ -170,8 +170,13 @@ impl Dispatcher {
     }
 
     /// For a child that an earlier process committed.
-    pub fn resume(&mut self, job: Job, child: Child, tick: Duration) {
+    pub fn resume(&mut self, job: Job, child: Child, roster: Option<&Roster>, tick: Duration) {
         let member = self.members.entry(child.member).or_default();
+        // The child's outcome names its member, and can come before the roster has been read again.
+        if member.name.is_empty() {
+            let name = roster.and_then(|it| it.name_of(Kind::Worker, child.member));
+            member.name = name.unwrap_or_default().into();
+        }
         let id = member.hold(child, job, tick);
         member.note_sent(&id, tick);
         self.placed.insert(job.id, (child.member, id));

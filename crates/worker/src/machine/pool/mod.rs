@@ -161,7 +161,8 @@ impl<D: Disk> Worker<D> {
     /// An earlier process has committed this child, and may have sent it.
     pub(super) fn resume_child(&mut self, child: Child) {
         let job = to_place(child.job, &self.scheduler[&child.job], &self.state.pools);
-        self.executor.tell(|it| it.resume(job, child, self.now.tick));
+        let roster = self.config.fleet.as_ref().and_then(|it| self.state.fleet.roster(it.fleet));
+        self.executor.tell(|it| it.resume(job, child, roster, self.now.tick));
         self.set_stage(child.job, Stage::Launched);
     }
 
