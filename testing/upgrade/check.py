@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a loaded cluster of a released version by the changelog's steps.
+"""Upgrades a loaded cluster of a released version by the steps in docs/upgrading.md.
 
 Exits with 1 if a job or a key ran twice, a result changed or was lost, a proof no longer verifies, or
 somebody who was revoked got anything. The folders are then kept.
@@ -7,6 +7,7 @@ somebody who was revoked got anything. The folders are then kept.
 
 import argparse
 import collections
+import contextlib
 import functools
 import json
 import os
@@ -14,11 +15,13 @@ import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
-from cluster import Cluster, Failure, expect, wait_until
+from cluster import PATIENCE_S, Cluster, Failure, expect, wait_until
 
 SIZES = {"small": 2000, "medium": 50_000, "large": 6_000_000}
+INTERRUPTED = 12
 SHEETS = ("keyed", "keyless")
 SPENT_KEYS = ["40117", "Fc-é-1", "lot-7.00", "5,000", "1.10", "007"]
 # Since 0.4.0, these are refused once the last two above are spent.
@@ -42,6 +45,7 @@ class Upgrade:
         self.how = signal.SIGKILL if kill else signal.SIGTERM
         self.digests: dict[str, str] = {}
         self.unsent: dict[str, str] = {}
+        self.sheets: dict[str, int] = {}
 
     def set_up(self) -> None:
         cluster = self.cluster
@@ -104,7 +108,7 @@ class Upgrade:
         self.cluster.add_tasks(worker)
         self.cluster.start_worker(worker)
 
-    def load(self) -> None:
+    def start_long_jobs(self) -> None:
         cluster = self.cluster
         for worker in self.workers:
             # One ends while no worker is there, and the other under the new worker.
@@ -112,18 +116,38 @@ class Upgrade:
                 cluster.gate(tag).touch()
                 cluster.run("ada", f"submit {worker} use tag={tag} bytes={SIZES['large']} --key {tag}")
                 wait_until(f"{tag} starts", functools.partial(cluster.has_started, tag))
-        for sheet in SHEETS:
+
+    def start_sheets(self, rows: int, suffix: str = "") -> list[str]:
+        cluster, before = self.cluster, self.cluster.starts().total()
+        sheets = [kind + suffix for kind in SHEETS]
+        for kind, sheet in zip(SHEETS, sheets, strict=True):
+            self.sheets[sheet] = rows
             lines = ["worker,task,key,tag,bytes"]
-            for row in range(self.rows):
+            for row in range(rows):
                 worker, tag = self.workers[row % len(self.workers)], f"{sheet}-{row}"
                 count = 200_000 if row % 9 == 0 else 20_000 if row % 3 == 0 else 100
-                lines.append(f"{worker},use,{tag if sheet == 'keyed' else ''},{tag},{count}")
+                lines.append(f"{worker},use,{tag if kind == 'keyed' else ''},{tag},{count}")
             (cluster.folder / f"{sheet}.csv").write_text("\n".join(lines) + "\n")
             cluster.spawn(sheet, f"batch {sheet}.csv", "ada")
-        wait_until("a quarter has run", lambda: cluster.starts().total() > self.rows // 2)
+        wait_until("a quarter has run", lambda: cluster.starts().total() > before + rows // 2)
+        return sheets
+
+    def check_workers_with(self, program: Path) -> None:
+        """The new program's check comes first, and must leave the old workers running."""
+        with self.cluster.using(program):
+            for worker in self.workers:
+                self.cluster.run("nobody", f"worker check --dir {worker}")
+
+    def leave_unsent(self, worker: str) -> None:
+        cluster = self.cluster
+        (cluster.folder / "input").write_bytes(os.urandom(SIZES["large"]))
+        for tag, work in ((f"{worker}-unsent", "use"), (f"{worker}-unsent-file", "copy input=input")):
+            line = f"submit {worker} {work} tag={tag} --key {tag} --wait 1s"
+            self.unsent[tag] = cluster.job("ada", line, 14)["job"]
 
     def upgrade(self, program: Path) -> None:
         cluster, old = self.cluster, self.cluster.program
+        self.start_sheets(self.rows)
         if "seq" in self.workers:
             # This revocation waits on the old nodes for a worker that is off.
             cluster.stop("seq", self.how)
@@ -134,11 +158,8 @@ class Upgrade:
         cluster.start_nodes()
 
         cluster.program = old
-        (cluster.folder / "input").write_bytes(os.urandom(SIZES["large"]))
         for worker in self.workers:
-            for tag, work in ((f"{worker}-unsent", "use"), (f"{worker}-unsent-file", "copy input=input")):
-                line = f"submit {worker} {work} tag={tag} --key {tag} --wait 1s"
-                self.unsent[tag] = cluster.job("ada", line, 14)["job"]
+            self.leave_unsent(worker)
         if self.is_first_release and not self.kill:
             cluster.processes["lab"].send_signal(signal.SIGTERM)
             self.open_gates("")
@@ -180,10 +201,10 @@ class Upgrade:
     def check_work(self) -> None:
         cluster, states = self.cluster, collections.Counter[str]()
         cluster.attempt("ada", "resume")
-        for sheet in SHEETS:
+        for sheet, rows in self.sheets.items():
             ran = cluster.attempt("ada", f"batch {sheet}.csv --out {sheet}")
             jobs = [json.loads(line) for line in ran.stdout.splitlines()]
-            expect(len(jobs) == self.rows, f"{sheet} gave {len(jobs)} rows: {ran.stderr[-600:]}")
+            expect(len(jobs) == rows, f"{sheet} gave {len(jobs)} rows: {ran.stderr[-600:]}")
             for job in jobs:
                 states[job["state"]] += 1
                 if job["state"] == "succeeded":
@@ -229,15 +250,18 @@ class Upgrade:
             for key in NEW_SPELLINGS:
                 cluster.run(home, f"run {worker} reagent tag=respelt --key {worker}-{key} --wait 1m", 16)
 
+    def await_keys(self) -> None:
+        wait_until(
+            "all keys are uploaded",
+            lambda: self.cluster.job("ada", "fleet status")["keys_not_uploaded"] == self.absent[:1],
+        )
+
     def check_claims(self) -> None:
         """Keys that were spent before the upgrade count on a worker that joins the fleet after it."""
         cluster = self.cluster
         self.enrol("newer")
         cluster.run("deputy", "run newer reagent tag=newer --key newer --wait 1m")
-        wait_until(
-            "all keys are uploaded",
-            lambda: cluster.job("ada", "fleet status")["keys_not_uploaded"] == self.absent[:1],
-        )
+        self.await_keys()
         for worker in ["seq", *self.absent]:
             for key in self.spent_keys + NEW_SPELLINGS:
                 cluster.run("deputy", f"run newer reagent tag=elsewhere --key {worker}-{key} --wait 1m", 16)
@@ -273,6 +297,7 @@ class Upgrade:
 
     def check(self) -> None:
         cluster = self.cluster
+        cluster.run("ada", "workers")
         self.check_work()
         for home in ("first", "second", "third"):
             self.new_home(home)
@@ -303,6 +328,58 @@ class Upgrade:
         print(f"{len(cluster.starts())} jobs started, each once")
 
 
+class RollingUpgrade(Upgrade):
+    """One party at a time, each under the old client's sheets. The clients come last."""
+
+    def upgrade(self, program: Path) -> None:
+        cluster = self.cluster
+        for index in range(len(cluster.urls)):
+            with self.under_load(f"node{index}"):
+                cluster.stop(f"node{index}", self.how)
+                with cluster.using(program):
+                    cluster.start_node(index)
+                wait_until(f"node{index} is ready", functools.partial(cluster.is_ready, index))
+        with self.under_load("lab"):
+            cluster.stop("lab", self.how)
+            self.come_back("lab", program)
+
+        # These sheets are cut short, so the new client must finish them.
+        sheets = self.start_sheets(self.rows)
+        cluster.stop("seq", self.how)
+        # `seq` hosts the coordinator, so this revocation is only left for it.
+        cluster.run("deputy", "fleet revoke late", 14)
+        cluster.run("late", "submit seq use tag=late --key late --wait 1s", 14)
+        for sheet in sheets:
+            cluster.stop(sheet, self.how)
+        self.come_back("seq", program)
+        cluster.run("deputy", "run seq reagent tag=old-client --key old-client --wait 2m")
+        print(f"upgrading the clients with {cluster.starts().total()} jobs started")
+
+        cluster.program = program
+        self.open_gates("")
+
+    @contextlib.contextmanager
+    def under_load(self, party: str) -> Iterator[None]:
+        sheets = self.start_sheets(self.rows // 5, f"-{party}")
+        yield
+        for sheet in sheets:
+            code = self.cluster.processes[sheet].wait(2 * PATIENCE_S)
+            expect(code == 0 or (self.kill and code == INTERRUPTED), f"{sheet} exited with {code}")
+        for worker in self.workers:
+            key = f"{worker}-after-{party}"
+            self.cluster.run("ada", f"run {worker} reagent tag={key} --key {key} --wait 2m")
+        print(f"{party} is upgraded")
+
+    def come_back(self, worker: str, program: Path) -> None:
+        self.leave_unsent(worker)
+        self.open_gates(f"{worker}-ends-between")
+        with self.cluster.using(program):
+            self.cluster.start_worker(worker)
+
+    def await_keys(self) -> None:
+        """The coordinator had them all before the upgrade."""
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path, help="the released program")
@@ -312,13 +389,16 @@ def main() -> int:
     args = parser.parse_args()
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="sealrun-upgrade-")), args.old.resolve())
     try:
-        upgrade = Upgrade(cluster, args.rows, args.kill)
+        # Releases have worked together since they have had a coordinator.
+        can_roll = cluster.attempt("nobody", "fleet coordinator --help").returncode == 0
+        upgrade = (RollingUpgrade if can_roll else Upgrade)(cluster, args.rows, args.kill)
         upgrade.set_up()
         for worker in upgrade.workers:
             upgrade.finish_some_jobs(worker)
         if upgrade.absent:
             upgrade.switch_some_workers_off()
-        upgrade.load()
+        upgrade.start_long_jobs()
+        upgrade.check_workers_with(args.new.resolve())
         upgrade.upgrade(args.new.resolve())
         upgrade.check()
     except Failure as failure:

@@ -10,7 +10,8 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+import urllib.request
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -74,9 +75,17 @@ class Cluster:
         self.urls = [f"ws://127.0.0.1:{free_port()}" for _ in range(3)]
         self.relay_flags = " ".join(f"--relay {url}" for url in self.urls)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.variables: dict[str, str] = {}
+
+    @contextlib.contextmanager
+    def using(self, program: Path, **variables: str) -> Iterator[None]:
+        before = self.program, self.variables
+        self.program, self.variables = program, variables
+        yield
+        self.program, self.variables = before
 
     def environment(self, home: str) -> dict[str, str]:
-        return {**os.environ, "SEALRUN_HOME": str(self.folder / home)}
+        return {**os.environ, "SEALRUN_HOME": str(self.folder / home), **self.variables}
 
     def attempt(self, home: str, line: str) -> subprocess.CompletedProcess[str]:
         command, env = [str(self.program), *line.split()], self.environment(home)
@@ -110,11 +119,19 @@ class Cluster:
             self.stop(name, signal.SIGKILL)
 
     def start_nodes(self) -> None:
-        for index, url in enumerate(self.urls):
-            peers = " ".join(f"--peer {other}" for other in self.urls if other != url)
-            self.spawn(
-                f"node{index}", f"relay --listen {url.removeprefix('ws://')} --dir node{index} {peers}"
-            )
+        for index in range(len(self.urls)):
+            self.start_node(index)
+
+    def start_node(self, index: int) -> None:
+        url = self.urls[index]
+        peers = " ".join(f"--peer {other}" for other in self.urls if other != url)
+        self.spawn(f"node{index}", f"relay --listen {url.removeprefix('ws://')} --dir node{index} {peers}")
+
+    def is_ready(self, index: int) -> bool:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError), opener.open(f"http{self.urls[index][2:]}/readyz", timeout=5):
+            return True
+        return False
 
     def stop_nodes(self, how: signal.Signals) -> None:
         for index in range(len(self.urls)):

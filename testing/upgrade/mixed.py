@@ -10,8 +10,6 @@ import shutil
 import sys
 import tempfile
 import urllib.request
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from cluster import PATIENCE_S, Cluster, Failure, expect, wait_until
@@ -26,16 +24,6 @@ class Mixed(Cluster):
     def __init__(self, folder: Path, this: Path, later: Path) -> None:
         super().__init__(folder, this)
         self.this, self.later = this, later
-        self.variables: dict[str, str] = {}
-
-    def environment(self, home: str) -> dict[str, str]:
-        return super().environment(home) | self.variables
-
-    @contextmanager
-    def using(self, program: Path, **variables: str) -> Iterator[None]:
-        self.program, self.variables = program, variables
-        yield
-        self.program, self.variables = self.this, {}
 
     def restart(self, name: str, program: Path) -> None:
         command = self.processes[name].args
