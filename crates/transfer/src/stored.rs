@@ -220,6 +220,10 @@ impl Stored {
         let state = self.lock();
         if state.as_ref().is_none_or(|state| state.place != Place::Removed) {
             let _ = self.folder.create(&self.name(".upload"));
+            // The sync of the first piece takes this name along, unless that came first.
+            if state.as_ref().is_some_and(|it| it.place != Place::Nowhere && !it.is_new) {
+                let _ = self.folder.sync_names();
+            }
         }
     }
 

@@ -92,6 +92,25 @@ fn a_receipt_does_not_go_by_what_mirrors_said_of_a_cached_input() -> Told {
     Ok(())
 }
 
+/// On a slow disk, the first piece can overtake the file that marks it as an upload.
+#[test]
+fn a_cached_input_outlives_a_power_cut() -> Told {
+    for seed in 0..20 {
+        let mut lab = Lab::new(Dice::new(seed), 3)?;
+        lab.story.world[WORKER].slow_disk_until = Duration::MAX;
+        lab.submit("quick", &[(1, 3)], false);
+        lab.story.world.run_for(4 * SETTLE)?;
+        lab.story.calm()?;
+        lab.story.world.stop(WORKER, Stop::PowerLoss);
+        lab.story.world.run_for(3 * SETTLE)?;
+        let before = lab.sent();
+        lab.submit("quick", &[(1, 3)], false);
+        lab.story.calm()?;
+        assert!(lab.is_anywhere(&lab.jobs[0].1[0]) && lab.sent() == before, "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_sheet_that_shares_a_reference_drains_through_a_small_quota() -> Told {
     let mut world = World::new(Dice::new(0), 3, format!("slots = 2\n{TASKS}"));
