@@ -213,7 +213,9 @@ impl<D: Disk> Call<'_, D> {
         }
         let freed = if placement == Placement::First { self.worker().used_bytes() } else { 0 };
         let bytes: u64 = new.iter().map(|parcel| parcel.wire_len() as u64).sum();
-        let fits = Some(bytes.saturating_sub(freed)) <= self.room;
+        // The disk gets an old log's room back only once its replacement is written.
+        let fits = Some(bytes) <= self.room
+            || Some(bytes.saturating_sub(freed)) <= self.room && self.store.can_write(bytes)?;
         if !(fits || frees && self.store.overdraw(&self.caller, bytes)?) {
             return Ok(Answer::Full);
         }

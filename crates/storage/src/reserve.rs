@@ -25,6 +25,10 @@ impl Reserve {
         self.held >= self.wanted
     }
 
+    pub fn held_bytes(&self) -> u64 {
+        self.held
+    }
+
     /// What is left of its first half, or `None` once more than that is spent.
     pub fn spare_bytes(&self) -> Option<u64> {
         self.held.checked_sub(self.wanted / 2)

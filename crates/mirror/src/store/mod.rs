@@ -113,6 +113,12 @@ impl<D: Disk> Store<D> {
         self.blocked || !self.reserve.is_whole()
     }
 
+    /// Whether the disk would take this much more, with the whole reserve.
+    pub fn can_write(&self, bytes: u64) -> io::Result<bool> {
+        let on_disk = self.log.disk.free_bytes()?.saturating_add(self.reserve.held_bytes());
+        Ok(bytes + self.log.buffered_bytes() as u64 <= on_disk)
+    }
+
     /// Whether a worker that has no room may add this much, in order to free some. Half of the
     /// reserve stays for the trims themselves.
     pub fn overdraw(&mut self, worker: &Address, bytes: u64) -> io::Result<bool> {
