@@ -188,3 +188,15 @@ In the other six, the story asked for something that the manual does not promise
 
 After those changes, seed 1006 lost output through the fake disk. It kept one mark of holes for each job, where a real folder has one for each blob, so writing back
 an old blob took the mark of the new one. It now keeps one for each blob.
+
+## Three seeds before 0.6.0
+
+A model traced these. They fail at 063ef710.
+
+- **70042687: [a full mirror took a log that it could not write](bugs/a-full-mirror-takes-a-log-that-it-cannot-write.md).**
+- **70041005: [a power cut dropped a cached input](bugs/a-power-cut-drops-a-cached-input.md).**
+- **70049095: the simulated laptop forgot what a real home keeps.** One administrator's recovery reached its new host, her command was killed, and the
+  relay lost her bulletin. The other administrator then recovered to another host, and drew a lower lot. Only the first host knew of the winning census, so
+  each census waited for the other's workers, and no key was given out. A real home saves such an entry before it sends it, and spreads it with its next command.
+  The laptop saved only when a command ended, and now does as the home does. The wait remains if that home is lost or restored just then, and one more recovery ends it.
+  `a_recovery_that_was_cut_short_holds_up_another_only_if_its_home_forgets_it` shows both cases.

@@ -52,7 +52,7 @@ pub struct Laptop {
     replica: Option<Replica>,
     /// It goes with the process, and is then neither done nor undone.
     errand: Option<Errand>,
-    saved: Option<(Membership, Saved, Option<Secret>)>,
+    pub saved: Option<(Membership, Saved, Option<Secret>)>,
 }
 
 enum Errand {
@@ -234,8 +234,16 @@ impl World {
 
     fn begin(&mut self, laptop: usize, errand: Errand, act: impl FnOnce(&mut Replica, Now)) {
         if self.is_idle(laptop) && self.fleet.laptops[laptop].replica.is_some() {
+            let is_edit = matches!(errand, Errand::Publish(..) | Errand::Owed(_));
             self.fleet.laptops[laptop].errand = Some(errand);
+            let length = |it: &Laptop| it.replica().map(|it| it.entries().len());
+            let before = length(&self.fleet.laptops[laptop]);
             self.step_laptop(laptop, act);
+            // As in `Fleet::publish`, an entry that it has ordered itself is saved before it arrives anywhere.
+            let laptop = &mut self.fleet.laptops[laptop];
+            if is_edit && length(laptop) > before {
+                laptop.saved = laptop.replica().map(save);
+            }
         }
     }
 

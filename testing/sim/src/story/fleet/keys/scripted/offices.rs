@@ -7,6 +7,7 @@ use crate::story::{
 };
 use crate::world::{Instrument, Stop, Who};
 use sealrun_protocol::fleet::Action;
+use std::time::Duration;
 
 #[test]
 fn a_move_keeps_the_keys_of_a_worker_that_is_off() -> Told {
@@ -159,6 +160,38 @@ fn only_one_of_two_moves_gets_the_keys() -> Told {
         lab.repair_roster()?;
         lab.recover_without_bob(1)?;
         lab.expect_taken_in_the_end(1, key)?;
+    }
+    Ok(())
+}
+
+/// Either census may win by its lot. If hers does and her home forgets it, only its host knows.
+#[test]
+fn a_recovery_that_was_cut_short_holds_up_another_only_if_its_home_forgets_it() -> Told {
+    for forgets in [false, true] {
+        let mut stalls = 0;
+        for seed in 0..6 {
+            let mut lab = Lab::with_hub(seed)?;
+            let (key, backup) = (lab.spend(1)?, lab.world().fleet.laptops[ADA].saved.clone());
+            lab.tell_only_the_host_of_a_recovery(1)?;
+            if forgets {
+                lab.world().fleet.laptops[ADA].saved = backup;
+            }
+            lab.idle(5)?;
+            lab.appoint(BOB, 0, true)?;
+            lab.repair_roster()?;
+            lab.idle(3)?;
+            lab.repair_roster()?;
+            let job = lab.run(0, key).expect("it has shown a card");
+            lab.idle(60)?;
+            if !lab.is_over(job) {
+                assert!(lab.world().lab.waits[&job].contains("spent keys of seq1."));
+                stalls += 1;
+                lab.recover(0)?;
+            }
+            lab.expect_taken_in_the_end(0, key)?;
+            lab.spend(1)?;
+        }
+        assert_eq!(stalls > 0, forgets);
     }
     Ok(())
 }
@@ -325,6 +358,20 @@ impl Lab {
         self.world().fleet.confirmed.successors = joined;
         (0..3).for_each(|node| self.world().roll_back_volume(node, &snapshots[node]));
         Ok(key)
+    }
+
+    /// Ada's command is killed before any mirror has its bulletin.
+    fn tell_only_the_host_of_a_recovery(&mut self, at: usize) -> Told {
+        let appointment =
+            |lab: &Self| lab.fleet.story.world.fleet.laptops[ADA].replica()?.roster().appointment();
+        let before = appointment(self);
+        self.begin_to_appoint(ADA, at, true);
+        self.wait(Duration::from_micros(50), |lab| appointment(lab) != before)?;
+        let until = self.world().now + Duration::from_secs(2);
+        self.world().nodes.iter_mut().for_each(|node| node.deaf_until = until);
+        self.idle(1)?;
+        self.world().stop(Who::Laptop(ADA), Stop::Kill);
+        Ok(())
     }
 
     /// A wait for him would hide whether the census also waits for the workers.
