@@ -69,3 +69,23 @@ This branch was meant to be 0.5.0, which was then released without it.
   - `a-dead-former-mirror-holds-up-a-finished-run` covers no early segments.
   - The simulator takes a worker's word that a forgotten blob was stored anew, and stories with sure tasks leave no undeliverable files.
   - `blobs/limits.rs` seals no early segments, and the pipeline's example checks an earlier step than its last.
+
+## Upgrading to 0.6.0
+
+`testing/upgrade/check.py` assumed that every party changes at once, and could not start from a release that has a coordinator. For those it now restarts one node at a time,
+then a lone worker, and then the fleet's coordinator, each while the old client runs a sheet with keys and one without. The clients come last, and finish two sheets that the old
+one had begun. Four long jobs run through it all, and two of the fleet's workers stay off, one with a queue. A revocation is left while the coordinator is off.
+
+The new program was 063ef710 in the `ci` profile, and the old ones were debug builds, on a busy machine of 8 cores. Each release was run once with SIGTERM and once with SIGKILL, with the same counts.
+
+| From | The parties changed | Jobs started, each once | Interrupted | Results lost or changed |
+|---|---|---|---|---|
+| 0.5.0 | One at a time | 3,666 | 0 | 0 |
+| ddc48bfc | One at a time | 3,666 | 0 | 0 |
+| 0.4.0 | All at once | 2,060 | 0 | 0 |
+| 0.3.0 | All at once | 2,068 | 0 | 0 |
+
+A model also tried the wrong order by hand. With one worker still on 0.5.0, a new client sent it no large input, and sent no reagent to the other worker until `--again`. 0.5.0 then refused
+the upgraded home, worker and node. The new `worker check` left a stopped worker's folder usable by 0.5.0.
+
+Not run: 0.2.0 and 0.1.0 under load, TLS, tokens, the labs' own mirrors, and the change of systemd units under running jobs.
