@@ -23,6 +23,8 @@ impl Manager {
                 }
                 self.fills.handle(Arrival::Up, |_| true, now);
             }
+            // Any room in a window would be filled with pieces that cannot arrive.
+            LinkEvent::Down(_) if self.was_up => self.replicator.handle_reset(None, now),
             LinkEvent::Node(node) => self.replicator.set_own_node(node),
             LinkEvent::Absent(address) => {
                 self.replicator.handle_absent(address);
