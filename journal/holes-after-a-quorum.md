@@ -33,4 +33,4 @@ is not. Making holes at once there would bring back the fault that this page is 
 
 ## What is left
 
-On a tight disk, bytes are lost if the worker's folder and a quorum's copies go back together during an upload. The job is then `interrupted`, and names the file.
+On a tight disk, [a result that is still one blob](bugs/a-tight-upload-frees-files-that-it-could-keep.md) loses bytes if the worker's folder and a quorum's copies go back together during an upload. The job is then `interrupted`, and names the file.

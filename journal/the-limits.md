@@ -146,7 +146,7 @@ A part is freed only when it is on the worker's disk and on a quorum, which is a
 | Keep the files, and let the sealed copies make way, as a tree does. | That moves the loss to just after the outcome, when the files turn into the copies. The user has then been told `succeeded`, where now they are told `interrupted`. It needs two holders and a client of this release. |
 | Keep the sealed copy in the run folder. | That folder is left out of backups only by advice, and the units mount the two apart. |
 
-**It is refuted, and is an open bug.** With the second option forced, the same fault on three nodes loses nothing. **Ran** without it: a restore of the worker or of its only node loses nothing. After both, no holes are delivered, the file is named and the key stays spent.
+**It is refuted.** With the second option, the same fault on three nodes loses nothing, and [that is now the rule](bugs/a-tight-upload-frees-files-that-it-could-keep.md) for most results. **Ran** without it: a restore of the worker or of its only node loses nothing. After both, no holes are delivered, the file is named and the key stays spent.
 
 ### 13. A crash follows a job's end
 

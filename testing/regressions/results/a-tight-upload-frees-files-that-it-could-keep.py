@@ -1,5 +1,5 @@
 """A result does not fit on its worker's disk twice. Halfway through its upload to three nodes, the worker's folder and theirs are
-restored, and the run folder is not. With CONTROL=1 the result goes as a tree, which keeps the files on the same disk."""
+restored, and the run folder is not. With CONTROL=1 the disk has room for both."""
 
 from sites import *
 
@@ -15,10 +15,9 @@ def case_the_run_folder_still_has_the_output():
             f"echo FC1 >> {rig.counter}; until [ -e {lab}/go ]; do sleep 0.02; done; cat {lab}/true > reads"
         )
         task = shell_task("seq", script, more=f"require_key = true\nreserve = {BYTES}")
-        env = {"SEALRUN_TEST_RESULTS": "trees"} if os.environ.get("CONTROL") else {}
-        rig.add_worker("w", rig.add_user(), urls=line.urls, under=disk, tasks=task, env=env)
+        rig.add_worker("w", rig.add_user(), urls=line.urls, under=disk, tasks=task)
         rig.cli("run", "w", "spend", "tag=warm")
-        size = shutil.disk_usage(disk).used + BYTES + (74 << 20)
+        size = shutil.disk_usage(disk).used + BYTES + ((300 if os.environ.get("CONTROL") else 74) << 20)
         subprocess.run(["mount", "-o", f"remount,size={size}", disk], check=True)
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until(lambda: rig.starts()["FC1"], "the start")

@@ -200,6 +200,7 @@ impl<D: Disk> Worker<D> {
             must_yield: self.outflows.gives_way
                 || self.first_on_mirrors().is_some_and(|first| first != job),
             has_two_holders: self.has_two_holders(),
+            will_prune: self.is_flowing(job) && self.keeps_folder(job),
         }
     }
 

@@ -151,6 +151,8 @@ pub struct Facts {
     pub must_yield: bool,
     /// Otherwise a segment that this disk lacks is on one disk only.
     pub has_two_holders: bool,
+    /// The folder is to be set aside before the outcome, without the files that the tree has.
+    pub will_prune: bool,
 }
 
 impl Facts {

@@ -169,13 +169,26 @@ impl Outflow {
             self.flows.push(self.parts[next].seal());
         }
         let is_kept = self.parts.iter().all(|it| !it.is_named || it.is_kept);
-        let has_copies = facts.has_two_holders || self.copy_early_segments(facts);
+        let has_copies = match facts.has_two_holders {
+            true => !facts.will_prune || is_kept && self.copy_before_pruning(facts),
+            false => self.copy_early_segments(facts),
+        };
         if is_kept && has_copies && self.stage == (Stage::Storing { is_asked: false }) {
             (self.stage, self.round) = (Stage::Storing { is_asked: true }, self.round + 1);
             self.flows.push(Flow::Blobs(Call::Keep(
                 Purpose::Tree(self.job, self.round),
                 self.named_blobs(),
             )));
+        }
+    }
+
+    /// A pruned folder can make no copy, so they come first. Returns whether that is seen to.
+    /// If they do not fit beside the files, they come back from the mirrors afterwards.
+    fn copy_before_pruning(&mut self, facts: Facts) -> bool {
+        let lacking = self.bytes_of(|it| it.is_named && it.is_away()) + self.bytes_under_way();
+        match lacking <= facts.spare_disk {
+            true => self.copy_early_segments(facts),
+            false => !self.is_working(),
         }
     }
 

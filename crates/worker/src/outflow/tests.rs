@@ -13,6 +13,7 @@ const FACTS: Facts = Facts {
     are_mirrors_full: false,
     must_yield: false,
     has_two_holders: true,
+    will_prune: false,
 };
 
 const CHUNK: u32 = sealrun_protocol::limits::CHUNK_BYTES as u32;

@@ -145,6 +145,21 @@ impl World {
         jobs
     }
 
+    /// The request takes no trees, like those of 0.5.0.
+    #[cfg(test)]
+    pub fn submit_for_one_blob(&mut self, client: usize, draft: Draft) -> JobId {
+        let worker = self.worker.address();
+        let pinned = self.clients[client].book().and_then(|it| it.worker(worker)).expect("joined");
+        let (card, seen_ms) = (pinned.card.clone().expect("it has a card"), pinned.seen_ms);
+        let old = sealrun_protocol::message::Card { knows_trees: None, ..card.clone() };
+        let job = self.transact(client, |it| {
+            it.commit(vec![Record::Card(worker, old, seen_ms, None)])?;
+            let job = it.save(vec![draft])?[0];
+            it.commit(vec![Record::Card(worker, card, seen_ms, None)]).map(|_| job)
+        });
+        job.expect("no fault")
+    }
+
     /// Until its process ends, the client's machine tells its boot, and shows no step of its clock.
     #[cfg(test)]
     pub fn keep_in_one_boot(&mut self, client: usize) {

@@ -140,7 +140,7 @@ pub struct World {
     finder: Option<sealrun_journal::Finder>,
     epochs: BTreeMap<Address, Epoch>,
     output_sizes: Sizes,
-    /// How many large results find the disk too tight for a tree, unless some of it has left.
+    /// How many large results find, at their survey, that they do not fit on the disk twice.
     pub in_place_percent: usize,
     /// How often the room on the worker's disk changes under work on segments.
     pub squeeze_percent: usize,

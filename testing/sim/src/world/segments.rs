@@ -222,7 +222,7 @@ impl JobFiles for FakeFiles {
 }
 
 impl World {
-    /// A result is sealed in place if the disk is tight just when it has been surveyed.
+    /// A result may be sealed in place if the disk is tight just when it has been surveyed.
     pub(super) fn answer_disk_op(&mut self, copy: usize, job: JobId, tried: Tried) {
         let disk = self.copy(copy).site.disk.clone();
         let is_tight = usize::from(job.0[2]) % 100 < self.in_place_percent;

@@ -115,5 +115,10 @@ impl<D: Disk> Worker<D> {
 /// Whether a start that finds the job's folder may delete it. An interrupted outcome may be that of
 /// another copy, which never saw this folder.
 pub(super) fn holds_all(outcome: &Outcome) -> bool {
-    outcome.output.is_some() && outcome.state != State::Interrupted && outcome.kept.is_none()
+    outcome.output.is_some() && leaves_nothing(outcome)
+}
+
+/// Whether it [`holds_all`] once it has its output.
+pub(super) fn leaves_nothing(outcome: &Outcome) -> bool {
+    outcome.state != State::Interrupted && outcome.kept.is_none()
 }

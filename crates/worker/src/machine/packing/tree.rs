@@ -1,6 +1,6 @@
 //! A result that is a tree. The job's [`Outflow`] stores it, and this follows that in the journal.
 
-use super::Packing;
+use super::{Packing, salvage::leaves_nothing};
 use crate::{
     blobs::{LARGE_BYTES, ReadWhole, Survey, Trust},
     machine::{Result, Worker, space::sealed},
@@ -20,10 +20,12 @@ static FORCED: LazyLock<String> =
     LazyLock::new(|| std::env::var("SEALRUN_TEST_RESULTS").unwrap_or_default());
 
 impl<D: Disk> Worker<D> {
-    /// A large result is a tree, unless its disk is tight or its user cannot read one. One blob can be sealed in place, which
-    /// needs no mirror to answer. But that is not worth sending again what has left early.
+    /// A large result is a tree if its user can read one, since a tree's files stay whole until the outcome.
     /// Beside one holder no copy can make way, so all of them must fit in the room for copies.
-    pub(super) fn wants_tree(&mut self, job: JobId, len: u64) -> bool {
+    /// A folder that cannot turn into the copies after the outcome would leave a tight disk with none,
+    /// so it is sealed in place as one blob. But that is not worth sending again what has left early.
+    pub(super) fn wants_tree(&mut self, job: JobId, survey: &Survey) -> bool {
+        let len = survey.len;
         if !self.takes_trees(job) {
             return false;
         } else if self.is_tree_forced(job) && (len <= LARGE_BYTES || self.has_two_holders()) {
@@ -32,9 +34,10 @@ impl<D: Disk> Worker<D> {
             return len > LARGE_BYTES;
         }
         let facts = self.facts_for(job);
+        let turns_into_copies = survey.is_whole && leaves_nothing(self.outcome_so_far(job));
         let early = self.outflows.get(job).filter(|it| it.blobs().next().is_some());
         match facts.has_two_holders {
-            true => early.is_some() || sealed(len) <= facts.spare_disk / 2,
+            true => turns_into_copies || early.is_some() || sealed(len) <= facts.spare_disk / 2,
             false => sealed(len) <= facts.room_for_copies(early.map_or(0, Outflow::local_bytes)),
         }
     }
@@ -80,16 +83,19 @@ impl<D: Disk> Worker<D> {
         if !self.is_flowing(job) {
             return Ok(());
         }
-        let outcome = self.outcome_so_far(job).clone();
-        let may_have_more = self.trust(job) == Trust::Folder;
-        if outcome.kept.is_none() && !may_have_more {
-            self.finish(job, outcome)
+        if !self.keeps_folder(job) {
+            self.finish(job, self.outcome_so_far(job).clone())
         } else if self.has_two_holders() || self.outflow(job).is_all_here() {
             self.prune(job)
         } else {
             self.set_aside(job);
             Ok(())
         }
+    }
+
+    /// Whether the folder has, or may have, more than its tree.
+    pub(in crate::machine) fn keeps_folder(&self, job: JobId) -> bool {
+        self.outcome_so_far(job).kept.is_some() || self.trust(job) == Trust::Folder
     }
 
     pub(in crate::machine) fn tree_changed(&mut self, job: JobId) -> Result {
@@ -128,7 +134,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    pub(super) fn is_flowing(&self, job: JobId) -> bool {
+    pub(in crate::machine) fn is_flowing(&self, job: JobId) -> bool {
         self.packers.get(&job).is_some_and(|it| matches!(it.state, Packing::Flowing(_)))
     }
 }

@@ -53,10 +53,16 @@ fn no_hole_is_made_before_the_listing_is_sealed() -> Result<(), Violation> {
 /// The restore takes the sealed copy, so only the mirrors have the bytes of the holes.
 #[test]
 fn a_hollow_folder_outlasts_a_restore_of_the_workers() -> Result<(), Violation> {
-    for seed in 0..6 {
+    for (seed, mirrors_lag) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (mut story, mut backup, job) = Story::with_a_job_of(seed, LARGE)?;
         // Output that is changed is rightly interrupted.
         story.world.tampering_percent = 0;
+        if mirrors_lag {
+            story.runs(job)?;
+            (0..3).for_each(|node| story.world.refuse_blobs(node, true));
+            story.world.run_for(10 * SECOND)?;
+            (0..3).for_each(|node| story.world.refuse_blobs(node, false));
+        }
         story.step_until_it_has_holes(job)?;
         let world = &mut story.world;
         world.stop(WORKER, Stop::Kill);
@@ -123,7 +129,7 @@ fn a_folder_outlasts_the_partial_result_that_a_clone_made_of_it() -> Result<(), 
 }
 
 impl Story {
-    /// With a backup from before the job.
+    /// With a backup from before the job, whose result is sealed in place if it is large.
     fn with_a_job_of(seed: u64, pieces: u32) -> Result<(Self, Site, JobId), Violation> {
         let mut story = Self::settled(seed)?;
         let (draft, world) = (story.draft("slow"), &mut story.world);
@@ -131,7 +137,7 @@ impl Story {
         world.copies[0].as_mut().expect("the only one").site.outputs.is_tight = true;
         let backup = world.copies[0].as_ref().expect("the only one").site.copy();
         world.set_output_sizes(Sizes { percent: 100, pieces: vec![pieces] });
-        let job = world.submit(0, vec![draft])[0];
+        let job = world.submit_for_one_blob(0, draft);
         Ok((story, backup, job))
     }
 

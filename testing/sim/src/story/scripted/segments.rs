@@ -133,6 +133,62 @@ fn a_restart_goes_on_with_the_copy_of_a_signed_tree() -> Told {
     Ok(())
 }
 
+/// Once, the files were deleted first, and only the mirrors had the result until it had come back.
+#[test]
+fn a_tree_whose_folder_is_set_aside_is_on_the_worker_before_its_outcome() -> Told {
+    let mut cases = 0;
+    for seed in 0..16 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.world.has_undeliverable_files = true;
+        story.world.are_instruments_restless = seed % 2 == 1;
+        story.step_until_it_ends(job)?;
+        if story.outputs().is_aside(job) != Some(true) {
+            continue;
+        }
+        cases += 1;
+        story.world.stop(WORKER, Stop::PowerLoss);
+        (0..3).for_each(|node| story.world.lose_blobs(node));
+        story.world.run_for(60 * SECOND)?;
+        let mirrors = story.mirrors(true);
+        for owed in story.world.checker.owed_blobs(story.world.now) {
+            assert_eq!(story.copies(&owed, &[]), 1, "the worker lacks a segment");
+            assert!(story.copies_on_mirrors(&owed, &mirrors) >= 2);
+        }
+    }
+    assert!(cases >= 2);
+    Ok(())
+}
+
+#[test]
+fn a_tree_whose_folder_is_set_aside_does_not_wait_for_room_for_its_copy() -> Told {
+    let mut cases = 0;
+    for seed in 0..16 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.world.has_undeliverable_files = true;
+        story.step_until_all_has_left()?;
+        story.leave_room(40);
+        story.step_until_it_ends(job)?;
+        cases += usize::from(story.outputs().is_aside(job) == Some(true));
+    }
+    assert!(cases >= 2);
+    Ok(())
+}
+
+/// Once, they were freed as a quorum got them, and a restore of all those disks then took the output.
+#[test]
+fn files_that_do_not_fit_twice_stay_whole_while_they_are_sent() -> Told {
+    for seed in 0..4 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        (story.world.are_instruments_stalled, story.outputs().is_tight) = (true, true);
+        story.leave_room(70);
+        story.step_until(|story| story.count(PIECE_SENT) > PIECES * 3 / 4)?;
+        assert_eq!(story.count("segments: cut early"), 0);
+        assert_eq!(story.world.site(0).bytes_in_holes(job), 0);
+        story.step_until_it_ends(job)?;
+    }
+    Ok(())
+}
+
 /// The journal has forgotten the job by then, so nothing shows that its output was delivered.
 #[test]
 fn a_backup_of_a_folder_with_holes_is_set_aside_whole() -> Told {
