@@ -109,3 +109,18 @@ results a second, so the goal needs a job that costs them half as much.
 | A quarter of NATS's wait | The nodes' cores. After 2 s of logins they deliver 16,000 to 22,000 results a second, by their hosts, and 230,000 pass before the last request does. Half of those cores go to the tunnels. No remedy that we tried moved that by more than 3%. |
 | A third, with a node killed | The same, on two nodes, and the storm above. |
 | A newcomer's receipt in 2 s | It took 2.2 s with the narrower window. A tenth of the newcomers arrive during the logins. |
+
+## Whole runs
+
+This answers question 6. The code from before, 46fe29b6, ran in turn with ab7c9f2f, three times each. Both were built without LTO.
+
+| Seconds | 46fe29b6 | ab7c9f2f | ab7c9f2f with a node killed, one run | NATS, one run |
+|---|---|---|---|---|
+| **Added wait, p99** | **19.2, 18.4, 21.4** | **20.3, 16.3, 21.8** | **28.8** | **38.8** |
+| Its median | 8.0, 9.0, 13.1 | 10.2, 7.8, 8.1 | 16.1 | 24.1 |
+| Against the order submitted, p99 | 25.2, 26.5, 36.2 | 26.4, 24.9, 25.8 | | 50.3 |
+| Receipt, p99 | 15.5, 15.7, 21.6 | 19.2, 16.2, 22.1 | 28.5 | 7.3 |
+| A newcomer's receipt, p99 | 3.4, 3.4, 9.0 | 2.8, 2.2, 8.1 | 7.5 | |
+
+The two commits' added waits differ by less than the runs of either do. The mean of ab7c9f2f is 0.50 of NATS's, and the run with a node killed is 0.74, so all three goals
+were missed. [The optimised build of 0.6.0](the-flood-of-0.6.0.md) was measured later.
