@@ -38,7 +38,7 @@ No mutant yet drops the term from a fill, or has the all-clear overlook a former
 
 ## Real processes
 
-`sealrun-lab chores` and `sealrun-lab repair` have [figures](../docs/performance.md#a-hosts-chores). The outside check's scene
+`sealrun-lab chores` and `sealrun-lab repair` have [figures](figures-before-0.6.0.md#a-hosts-chores). The outside check's scene
 `chores_while_off` does the chores under a live load, crashes and lost messages. Neither found anything that the simulator had not.
 
 ## A wrong guess: an upload waits after its holder dies

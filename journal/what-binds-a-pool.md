@@ -2,7 +2,7 @@
 
 ## The problem
 Pools had three goals and no figures: a sweep within 1.15 times a perfect dispatcher's time, 5,000 trivial jobs a second, and at most three
-more round trips for a single job. [Performance](../docs/performance.md#pools) has the method and the present figures.
+more round trips for a single job. [Another page](figures-before-0.6.0.md#pools) has the method and the figures.
 
 ## On an idle machine
 The sweep meets its goal in all six runs below, and the rate in only two. Two builds took turns on 32 AMD EPYC cores, without link-time optimisation.

@@ -56,7 +56,7 @@ Each row is one run. In the first second the mirrors are still opening, and the 
 
 ## The flood without faults
 
-`sealrun-lab bench --nodes 3 --jobs 100000`, one run each. Each group is one guest. With the semaphore it took [23.5 to 29.1 s](../docs/performance.md#one-machine) on others.
+`sealrun-lab bench --nodes 3 --jobs 100000`, one run each. Each group is one guest. With the semaphore it took [23.5 to 29.1 s](figures-before-0.6.0.md#one-machine) on others.
 
 | | Result at p99, s | Median | CPU for a job, ms |
 |---|---|---|---|
