@@ -226,6 +226,8 @@ keeper is a shim.
 | [The outside check](outside-check.md) | A checker written from the manual alone, and the missing receipts. |
 | [Runs of the fault tests](test-runs.md) | The lab, the simulator, the outside check and the fuzzers at full size, with the limits that they missed. |
 | [Faults that have hurt similar systems](field-faults.md) | The tests that cover each. |
+| [The promises of 0.6.0](the-promises-of-0.6.0.md) | Every feature at once, under overlapping faults and power cuts. |
+| [CI on eight cores](ci-on-eight-cores.md) | What each stage costs, and which two need a large machine. |
 | [The release](release-checks.md) | How the packages and the upgrade were checked. |
 | [The review of the redesign](review-of-the-redesign.md) | Whether tests were loosened, and whether the architecture page can be followed. |
 | [The tests that changed after 0.4.0](review-of-changed-tests.md) | Which are weaker and why, which were mended, and which nobody has checked. |
@@ -259,4 +261,7 @@ keeper is a shim.
 | [Sharing turns at the outbox](sharing-turns-at-the-outbox.md) | What a client and each command cost, and small jobs beside downloads. |
 | [What a flood costs a node](what-a-flood-costs-a-node.md) | Clients follow their workers, and a busy node sends fewer packets. |
 | [The flood on the merged code](the-flood-on-the-merged-code.md) | The nodes bind it. A narrower window, and why logins are not resumed. |
+| [The flood of 0.6.0](the-flood-of-0.6.0.md) | The release beside NATS on separate machines, and with a node killed. |
+| [0.6.0 on one machine](figures-of-0.6.0-on-one-machine.md) | The release in turn with 0.5.0. |
+| [Figures from before 0.6.0](figures-before-0.6.0.md) | What the manual gave for earlier commits, and for pools and large results. |
 | [Coded copies, on paper](coded-copies.md) | On three nodes they would save disks, and no time. |
