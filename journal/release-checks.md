@@ -85,7 +85,7 @@ The new program was 063ef710 in the `ci` profile, and the old ones were debug bu
 | 0.4.0 | All at once | 2,060 | 0 | 0 |
 | 0.3.0 | All at once | 2,068 | 0 | 0 |
 
-Both runs from 0.5.0 were repeated to the code of 906ab91d, which changes when `/readyz` answers, with the same counts. That code lacks the later fixes for nearly full disks.
+Both runs from 0.5.0 were repeated after the last fixes, to the code of bc85b8e8, with the same counts.
 
 A model also tried the wrong order. With one worker still on 0.5.0, a new client sent it no large input, and sent no reagent to the other worker until `--again`. 0.5.0 then refused
 the upgraded home, worker and node. The new `worker check` left a stopped worker's folder usable by 0.5.0.
