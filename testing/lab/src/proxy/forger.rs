@@ -67,6 +67,10 @@ impl Forger {
             return vec![Datagram::new(*from, Envelope::NoSession(id).encode())];
         };
         session.state.note(&message, data);
+        // To show no log is another lie, which rightly makes keyed jobs wait for the worker's owner.
+        if session.state.entries.is_empty() {
+            return Vec::new();
+        }
         let (state, data) = session.state.distort(rng);
         let reply = MirrorReply { call, answer: Answer::Appended(state.last), state };
         let head = session.seal(&reply, DataDigest::of(&data), rng);
