@@ -1,5 +1,7 @@
 """A lab has replaced a dead mirror by the guide. Later the worker is killed while it seals a result. CONTROL=1 leaves the dead mirror a member."""
 
+from unittest import mock
+
 from instruments import *
 
 
@@ -62,7 +64,9 @@ def case_a_tree_is_stored_although_a_former_mirror_is_dead():
 
 
 def case_so_is_a_blob_that_is_sealed_in_place():
-    restart_while_sealing(250_000_000, 40e6, disk_megabytes=320)
+    # With three mirrors, only a user who cannot read a tree gets a blob.
+    with mock.patch.dict(os.environ, SEALRUN_TEST_RESULTS="blobs"):
+        restart_while_sealing(250_000_000, 40e6, disk_megabytes=320)
 
 
 def case_so_is_a_tree_whose_segments_have_left_early():
