@@ -90,6 +90,13 @@ def copy_live(*command, cwd=None):
     until(is_copied, " ".join(map(str, command)))
 
 
+def mount_over(source, system_file):
+    """Only in the mount namespace that run.py gives each script, or the whole machine would see it."""
+    own = os.readlink("/proc/self/ns/mnt")
+    need(os.environ.get("RUNNERS_MOUNTS", own) != own, f"{system_file} is the machine's own: use run.py")
+    subprocess.run(["mount", "--bind", source, system_file], check=True)
+
+
 def outrank_other_scripts():
     """For a script that times the product, and must not time its neighbours' use of the cores."""
     os.nice(-15)

@@ -26,6 +26,7 @@ from index import HERE, Cost, Script
 ROOT = HERE.parents[1]
 LIMIT_S = 600
 SKIPPED = 77
+MOUNTS = os.readlink("/proc/self/ns/mnt")
 CORES = len(os.sched_getaffinity(0))
 # When the caller's shell ends, Linux wakes every stopped process of its group (see exit(3)). So each
 # script has a group of its own. The caller's signals miss that, so it is told to end with this program.
@@ -52,7 +53,7 @@ def execute(script: Script, env: dict[str, str], scratch: str) -> tuple[int, str
         process = subprocess.Popen(
             [*DETACHED, *ISOLATED, *LIMITED, sys.executable, script.path],
             cwd=ROOT,
-            env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm"},
+            env=env | {"TMPDIR": scratch, "SEALRUN_RUNTIME_DIR": "/dev/shm", "RUNNERS_MOUNTS": MOUNTS},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

@@ -2,6 +2,7 @@
 
 import ctypes
 
+from outside import own_disk
 from rig import *
 
 
@@ -58,7 +59,7 @@ def drop_an_early_write(settings, seconds):
         rig.processes["w"].send_signal(signal.SIGSTOP)
         sh(f"sync -f {disk}")
         if not os.environ.get("CONTROL"):
-            subprocess.run(f"cat /dev/zero > {pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(pool / "filler")
         (lab / "go-1").touch()
         until((lab / "at-2").exists, "the write")
         with open(next(disk.rglob("reads")), "rb") as file:

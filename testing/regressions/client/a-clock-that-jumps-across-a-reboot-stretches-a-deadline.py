@@ -18,7 +18,7 @@ def offline_after_a_reboot(ahead):
         rig.cli("run", "w", "reagent", "tag=FC0", "--key", "FC0")
         stop(rig), rig.kill("relay0")
         (rig.lab / "boot_id").write_text(f"{uuid.uuid4()}\n")
-        subprocess.run(["mount", "--bind", rig.lab / "boot_id", BOOT_ID], check=True)
+        mount_over(rig.lab / "boot_id", BOOT_ID)
         rig.mounts.append(BOOT_ID)
         clock, set_clock = wall_clock(rig, ahead)
         rig.env = lambda user: Rig.env(rig, user) | (clock if user == "alice" else {})

@@ -14,7 +14,7 @@ def case_it_does_not_start():
         rig.add_worker("w", rig.add_user())
         rig.cli("run", "w", "reagent", "tag=FC0", "--key", "FC0")
         (rig.lab / "boot_id").touch()
-        subprocess.run(["mount", "--bind", rig.lab / "boot_id", BOOT_ID], check=True)
+        mount_over(rig.lab / "boot_id", BOOT_ID)
         rig.mounts.append(BOOT_ID)
         clock, set_clock = wall_clock(rig, "+0")
         rig.env = lambda user: Rig.env(rig, user) | clock

@@ -1,5 +1,6 @@
 """A worker that waits for its mirrors, on a full disk, is told to revoke Bob, and is then restarted."""
 
+from outside import own_disk
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -16,7 +17,7 @@ def case_a_revocation_is_called_lasting_only_if_it_is():
         rig.start_worker("w")
         until(lambda: rig.cli("worker", "status", "--dir", disk / "w", ok=False).stdout, "the worker")
         if not CONTROL:
-            subprocess.run(f"cat /dev/zero > {disk}/fill", shell=True, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(disk / "fill")
         said = rig.cli("worker", "revoke", "--dir", disk / "w", "bob", ok=False).stderr
         need("not confirmed" in said, f"set-up: {said}")
         need(not CONTROL or "even after a restart" in said, f"a saved revocation is doubted: {said}")

@@ -28,7 +28,7 @@ def case_status_learns_of_a_jobs_end_when_look_ups_are_slow():
     threading.Thread(target=answer, args=(live,), daemon=True).start()
     with Rig(relay_flags=["--open", "--public-name", "relay.test"]) as rig:
         (settings := rig.dir / "resolv.conf").write_text("nameserver 127.0.1.2\n")
-        subprocess.run(["mount", "--bind", settings, "/etc/resolv.conf"], check=True)
+        mount_over(settings, "/etc/resolv.conf")
         rig.add_worker("w", rig.add_user(urls=[f"ws://relay.test:{rig.ports[0]}"]))
         if not os.environ.get("CONTROL"):
             settings.write_text("nameserver 127.0.1.1\nnameserver 127.0.1.2\n")

@@ -3,12 +3,8 @@
 Needs root and loop devices. The disk is an ext4 image that is shut down, as the kernel does with one whose device has failed.
 """
 
-import fcntl
-import struct
-
+from outside import own_disk
 from steps import *
-
-FS_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 def ended(rig, key):
@@ -39,9 +35,7 @@ def case_a_worker_is_recovered_after_its_disk_died_under_a_job():
                     signal.pidfd_send_signal(shim, signal.SIGKILL)
 
         try:
-            folder = os.open(disk, os.O_RDONLY)
-            fcntl.ioctl(folder, FS_IOC_SHUTDOWN, WITHOUT_FLUSH)
-            os.close(folder)
+            own_disk.shut_down(disk)
             time.sleep(6)
             rig.kill("w")
             if os.environ.get("CONTROL"):

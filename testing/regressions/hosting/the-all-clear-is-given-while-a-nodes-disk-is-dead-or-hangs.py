@@ -2,6 +2,7 @@
 """There is no all-clear while the disk of a running node is dead, or has stopped answering."""
 
 from chores import *
+from outside import own_disk
 from volumes import Volume
 
 TIME_TO_NOTICE = 10
@@ -46,7 +47,7 @@ def case_a_disk_dies_at_night():
         time.sleep(6)  # The node saves its counts of traffic.
         shell(f"sync -f {disk}")
         if not CONTROL:
-            shell(f"truncate -s 0 {image} && losetup -c $(findmnt -no SOURCE {disk})")
+            shell(f"truncate -s 0 {image} && losetup -c /dev/{own_disk.loop_device(disk)}")
         if not stays_clear(rig):
             return "the all-clear was withdrawn"
 
@@ -69,12 +70,9 @@ def case_a_disk_hangs_under_load():
         return "no disk hangs"
     with first_node_on_a_device() as (rig, image, _):
         until(lambda: is_all_clear(rig), "the first all-clear")
-        shell(f"fsfreeze -f {image.parent}")
-        try:
+        with own_disk.frozen(image.parent):
             is_clear = stays_clear(rig, lambda: rig.cli("run", "w", "spend", f"tag={time.monotonic_ns()}"))
             mirrors = rig.job("worker", "status", "--dir", rig.folders["w"])["journal"]["mirrors"]
-        finally:
-            shell(f"fsfreeze -u {image.parent}")
         need(
             not is_clear,
             f"the all-clear stands, although a node has synced nothing for {TIME_TO_NOTICE} s. "

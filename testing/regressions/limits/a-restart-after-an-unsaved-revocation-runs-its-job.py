@@ -1,6 +1,7 @@
 """A worker that waits for its mirrors has a full disk and no spare file left. It is told to revoke Bob, and is then
 restarted. CONTROL=1 leaves it its spare files."""
 
+from outside import own_disk
 from steps import *
 
 
@@ -18,7 +19,7 @@ def revoke_unsaved(rig):
         # As after eight such commands, or on a file system that copies on write.
         for spare in (disk / "w/unconfirmed").glob("*.spare"):
             spare.unlink()
-    subprocess.run(f"cat /dev/zero > {disk}/fill", shell=True, stderr=subprocess.DEVNULL)
+    own_disk.fill_with(disk / "fill")
     said = rig.cli("worker", "revoke", *at, "bob", ok=False).stderr
     need("not confirmed" in said, f"set-up: {said}")
     return disk / "fill", at

@@ -1,5 +1,6 @@
 """A worker that waits for its mirrors, on a full disk, is told to revoke Bob, and is then restarted. CONTROL=1 leaves room."""
 
+from outside import own_disk
 from steps import *
 
 
@@ -15,7 +16,7 @@ def case_a_revoked_users_reagent_does_not_start():
         rig.start_worker("w")
         until(lambda: rig.cli("worker", "status", *at, ok=False).stdout, "the worker")
         if not os.environ.get("CONTROL"):
-            subprocess.run(f"cat /dev/zero > {disk}/fill", shell=True, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(disk / "fill")
         said = rig.cli("worker", "revoke", *at, "bob", ok=False).stderr
         need("not confirmed" in said, f"set-up: {said}")
         rig.kill("w")

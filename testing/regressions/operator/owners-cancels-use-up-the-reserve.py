@@ -1,5 +1,6 @@
 """The worker's disk is full, and its owner cancels the queue with `worker cancel`. CONTROL=1: the user cancels."""
 
+from outside import own_disk
 from steps import *
 
 JOBS = 900
@@ -26,7 +27,7 @@ def case_cancels_leave_room_for_a_deletion():
         sheet = rig.sheet(["worker,task,key,tag"] + [f"w,reagent,K{n},t{n}" for n in range(JOBS)])
         jobs = list(map(json.loads, rig.cli("batch", sheet, "--wait", "8s", ok=False).stdout.splitlines()))
         need([it["state"] for it in jobs] == ["accepted"] * JOBS, "set-up: not all were accepted")
-        subprocess.run(f"cat /dev/zero > {disk}/filler", shell=True, stderr=subprocess.DEVNULL)
+        own_disk.fill_with(disk / "filler")
         cancel = ["cancel"] if os.environ.get("CONTROL") else ["worker", "cancel", "--dir", folder]
         done = next((n for n, it in enumerate(jobs) if not answers(rig, *cancel, it["job"])), JOBS)
         deleted = answers(rig, "delete", "w/big")

@@ -1,6 +1,7 @@
 """A reload succeeds while the worker's disk is full. Later, with room again, the owner marks a task with `require_key` and restarts the
 worker, which takes that edit for a restored file. CONTROL=1 does not fill the disk."""
 
+from outside import own_disk
 from steps import *
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -13,7 +14,7 @@ def case_a_restart_applies_an_edit():
         rig.add_colleague("bob")
         config = disk / "w/worker.toml"
         config.write_text(config.read_text().replace('timeout = "48h"', 'timeout = "72h"'))
-        CONTROL or subprocess.run(f"cat /dev/zero > {disk}/fill", shell=True, stderr=subprocess.DEVNULL)
+        CONTROL or own_disk.fill_with(disk / "fill")
         rig.cli("worker", "reload", "--dir", disk / "w")
         (disk / "fill").unlink(missing_ok=True)
         rig.cli("run", "w", "spend", "tag=warm", "--wait", "60s")

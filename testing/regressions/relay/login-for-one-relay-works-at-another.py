@@ -49,7 +49,7 @@ def case_a_login_counts_only_at_the_relay_that_it_was_made_for():
 def case_a_balancers_name_works_once_the_host_has_given_it():
     with Rig(relay_flags=["--open"]) as rig:
         (rig.dir / "hosts").write_text("127.0.0.1 front.test\n")
-        subprocess.run(["mount", "--bind", rig.dir / "hosts", "/etc/hosts"], check=True)
+        mount_over(rig.dir / "hosts", "/etc/hosts")
         rig.mounts.append("/etc/hosts")
         owner = rig.add_user(urls=[Line(rig).urls[0].replace("127.0.0.1", "front.test")])
         until(lambda: "--public-name" in rig.cli("doctor", ok=False).stdout, "the refusal's advice", 60)

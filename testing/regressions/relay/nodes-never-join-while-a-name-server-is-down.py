@@ -42,7 +42,7 @@ class NamedRig(Rig):
         self.cli("relay", "secret", self.dir / "secret")
         self.names = [f"ws://r{index}.relay.test:{port}" for index, port in enumerate(self.ports)]
         (self.dir / "resolv.conf").write_text("nameserver 127.0.0.2\nnameserver 127.0.0.3\n")
-        subprocess.run(["mount", "--bind", self.dir / "resolv.conf", "/etc/resolv.conf"], check=True)
+        mount_over(self.dir / "resolv.conf", "/etc/resolv.conf")
 
     def start_relay(self, index):
         peers = [word for name in self.names for word in ("--peer", name)]

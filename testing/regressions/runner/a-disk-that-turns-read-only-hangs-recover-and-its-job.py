@@ -3,6 +3,7 @@
 CONTROL=1 leaves the error out.
 """
 
+from outside import own_disk
 from steps import *
 
 
@@ -19,8 +20,7 @@ def fail_during_a_run(rig):
     rig.cli("submit", "w", "seq", "--key", "FC1")
     until(lambda: rig.starts()["FC1"], "the run")
     if os.environ.get("CONTROL") != "1":
-        loop = Path(subprocess.check_output(["findmnt", "-no", "SOURCE", disk], text=True).strip()).name
-        Path(f"/sys/fs/ext4/{loop}/trigger_fs_error").write_text("a test")
+        Path(f"/sys/fs/ext4/{own_disk.loop_device(disk)}/trigger_fs_error").write_text("a test")
     rig.kill("w")
     (rig.lab / "go").touch()
 

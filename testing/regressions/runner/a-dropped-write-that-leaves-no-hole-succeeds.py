@@ -3,6 +3,7 @@
 The job must not succeed with zeros, whatever became of the file, and the next job must succeed.
 """
 
+from outside import own_disk
 from sites import start_under
 from steps import stop
 from volumes import *
@@ -40,7 +41,7 @@ def drop(work, wrapper=None, place=lambda rig, disk: disk, after_the_end=False):
         rig.processes["w"].send_signal(signal.SIGSTOP)
         sh(f"sync -f {disk}")
         if not CONTROL:
-            subprocess.run(f"cat /dev/zero > {pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(pool / "filler")
         (lab / "go-1").touch()
         until((lab / "at-2").exists, "the write")
         if after_the_end:

@@ -1,5 +1,6 @@
 """A disk is full for longer than a reagent's timeout. Needs root. CONTROL=1 leaves room on it."""
 
+from outside import own_disk
 from rig import *
 
 
@@ -12,7 +13,7 @@ def case_a_task_that_only_logs():
         rig.cli("submit", "w", "seq", "--key", "FC1")
         until(lambda: rig.starts()["FC1"], "the run")
         if os.environ.get("CONTROL") != "1":
-            subprocess.run("cat /dev/zero > filler", shell=True, cwd=disk, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(disk / "filler")
         (rig.lab / "go").touch()
         time.sleep(12)
         (disk / "filler").unlink(missing_ok=True)

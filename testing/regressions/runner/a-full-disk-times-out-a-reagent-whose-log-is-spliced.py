@@ -3,6 +3,7 @@
 With CONTROL=1 the filter reads and writes.
 """
 
+from outside import own_disk
 from steps import *
 
 STEP = "os.write(1, os.read(0, 65536))" if os.environ.get("CONTROL") == "1" else "os.splice(0, 1, 65536)"
@@ -22,7 +23,7 @@ def case_its_timeout_stands_still():
 
         def is_full():
             ballast = os.listdir(disk / "w/ballast")
-            subprocess.run("cat /dev/zero >> filler", shell=True, cwd=disk, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(disk / "filler")
             return not ballast
 
         until(is_full, "a full disk")

@@ -1,11 +1,7 @@
 """A moved worker has taken over a job that still runs on its old disk. That disk then dies, and the job must still end."""
 
-import fcntl
-import struct
-
+from outside import own_disk
 from steps import *
-
-FS_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 def case_the_job_is_interrupted():
@@ -23,9 +19,7 @@ def case_the_job_is_interrupted():
         rig.folders["w"] = rig.dir / "new"
         start(rig)
         expect_set_up(rig.job("wait", "w/FC1", "--wait", "2s")["state"] == "running", "it was not taken over")
-        folder = os.open(disk, os.O_RDONLY)
-        fcntl.ioctl(folder, FS_IOC_SHUTDOWN, WITHOUT_FLUSH)
-        os.close(folder)
+        own_disk.shut_down(disk)
         (rig.lab / "go").touch()
         job = rig.job("wait", "w/FC1", "--wait", "60s")
         need(job["state"] == "interrupted", f"60 s after its disk died, the job is {job['state']}")

@@ -29,7 +29,7 @@ def case_the_result_arrives():
             stack.callback(os.close, silent_share(share))
             rig.mounts.append(share)
         (rig.lab / "boot_id").write_text(f"{uuid.uuid4()}\n")
-        subprocess.run(["mount", "--bind", rig.lab / "boot_id", BOOT_ID], check=True)
+        mount_over(rig.lab / "boot_id", BOOT_ID)
         rig.mounts.append(BOOT_ID)
         rig.reboot("w"), rig.start_worker("w")
         job = rig.job("wait", "w/FC1", "--wait", "25s")

@@ -4,6 +4,7 @@ as from a service manager. The worker is copied to a larger disk, and room is th
 CONTROL=1 signals the worker alone.
 """
 
+from outside import own_disk
 from steps import *
 
 
@@ -18,7 +19,7 @@ def case_the_result_arrives():
 
         def is_full():
             ballast = os.listdir(disk / "w/ballast")
-            subprocess.run("cat /dev/zero >> filler", shell=True, cwd=disk, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(disk / "filler")
             return not ballast
 
         until(is_full, "a full disk")

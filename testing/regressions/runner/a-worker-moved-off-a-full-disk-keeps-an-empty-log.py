@@ -5,6 +5,7 @@ CONTROL=1 only restarts it.
 
 from concurrent.futures import ThreadPoolExecutor
 
+from outside import own_disk
 from steps import *
 
 
@@ -19,7 +20,7 @@ def move_off_a_full_disk(rig):
 
     def is_full():
         ballast = os.listdir(disk / "w/ballast")
-        subprocess.run("cat /dev/zero >> filler", shell=True, cwd=disk, stderr=subprocess.DEVNULL)
+        own_disk.fill_with(disk / "filler")
         return not ballast
 
     until(is_full, "a full disk")

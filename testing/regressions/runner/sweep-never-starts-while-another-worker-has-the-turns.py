@@ -1,6 +1,7 @@
 """One account runs two workers on a machine of up to 4 cores. `w` gets a sweep of a task that it knows to be short, while
 the disk of `v` hangs, or while `v` is only busy. CONTROL=1 leaves the disk alone, and `v` idle."""
 
+from outside import own_disk
 from steps import *
 from volumes import Volume
 
@@ -40,11 +41,8 @@ def case_beside_a_worker_whose_disk_hangs():
     with Rig() as rig:
         disk = Volume(rig, "disk").path
         two_workers(rig, 16, 3000, disk)
-        CONTROL or subprocess.run(["fsfreeze", "--freeze", disk], check=True)
-        try:
+        with contextlib.nullcontext() if CONTROL else own_disk.frozen(disk):
             return sweep(rig)
-        finally:
-            CONTROL or subprocess.run(["fsfreeze", "--unfreeze", disk])
 
 
 def case_beside_a_busy_worker():

@@ -2,6 +2,7 @@
 
 MB sets the result's size. Over 16 MiB it is a tree. Needs root and loop devices. With CONTROL=1 the disk never fails."""
 
+from outside import own_disk
 from volumes import *
 
 BYTES = int(os.environ.get("MB", 20)) * 1_000_000
@@ -25,7 +26,7 @@ def has_its_bytes_if_it_succeeds(is_written_late):
             (reads := next(disk.rglob("reads"))).unlink()
             reads.write_bytes(b"ACGT\n" * (BYTES // 5))
         if not os.environ.get("CONTROL"):
-            subprocess.run(f"cat /dev/zero > {pool}/filler", shell=True, stderr=subprocess.DEVNULL)
+            own_disk.fill_with(pool / "filler")
         # Linux does this by itself after 30 s, and when it needs the memory. Nobody is told of the error.
         for _ in range(3):
             with open(next(disk.rglob("reads")), "rb") as file:

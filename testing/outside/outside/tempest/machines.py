@@ -1,12 +1,10 @@
 """Machines on one host. Each has an ext4 on a loop device, a boot ID, and a group that marks its packets."""
 
-import fcntl
 import glob
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import threading
 import time
@@ -15,7 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+from .. import own_disk
+
 WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
 PROXY_PORTS = 100  # A node's proxy listens this far above it.
 
@@ -80,9 +79,7 @@ class Machine:
 
     def cut_power(self) -> None:
         self.signal_all(signal.SIGSTOP)
-        disk = os.open(self.disk, os.O_RDONLY)
-        fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
-        os.close(disk)
+        own_disk.shut_down(self.disk, self._image.parent)
         self.halt()
         # A sandbox may still hold the old mount, whose last writes must not reach the new one.
         image = self._image
