@@ -9,7 +9,7 @@ use sealrun_protocol::{
     fleet::{Kind, Mark, Offer, Report},
     message::{ClientMessage, WorkerMessage},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -40,7 +40,7 @@ impl Client {
         Ok(())
     }
 
-    /// As [`Client::history`], of every worker in this home's fleets or named in it. Also names
+    /// As [`Client::history`], of every worker in this home's fleets or in use there. Also names
     /// those that did not answer or would not tell, and whose jobs are therefore missing.
     pub async fn history_everywhere(
         &self,
@@ -48,8 +48,8 @@ impl Client {
         limit: usize,
     ) -> Result<(Vec<Job>, Vec<String>)> {
         self.discover_workers().await?;
-        let workers = self.workers().into_iter().rev().map(|it| (it.address, it.name));
-        let ask = async |(worker, name): (Address, String)| {
+        let ask = async |worker: Address| {
+            let name = self.state().core.book().name_of(worker);
             let is_away = self.on_link_news(|it| it.core.is_absent(worker).then_some(()));
             let answer = tokio::select! {
                 biased;
@@ -59,7 +59,7 @@ impl Client {
             (name, answer)
         };
         let (mut jobs, mut silent) = (Vec::new(), Vec::new());
-        for (name, answer) in join_all(BTreeMap::from_iter(workers).into_iter().map(ask)).await {
+        for (name, answer) in join_all(self.workers_in_use().into_iter().map(ask)).await {
             match answer {
                 None | Some(Err(Error::Unreachable { .. } | Error::Denied(..))) => {
                     silent.push(name)
@@ -129,7 +129,7 @@ impl Client {
 
     /// The fleet whose roster the worker followed when it last gave this identity a grant.
     pub(crate) fn fleet_of(&self, worker: Address) -> Option<Address> {
-        self.state().core.book().worker(worker)?.card.as_ref()?.fleet
+        self.state().core.book().fleet_of(worker)
     }
 
     /// Whether the worker says that its roster has this identity.
@@ -171,8 +171,17 @@ impl Client {
     /// A name is never moved to another worker, where its job keys would be unspent. A worker that
     /// was enrolled again gets its new name beside the old.
     pub(crate) async fn name_workers(&self, fleet: &Fleet) -> Result<()> {
+        self.name_workers_if(fleet, |_| true).await
+    }
+
+    pub(super) async fn name_workers_if(
+        &self,
+        fleet: &Fleet,
+        is_wanted: impl Fn(Address) -> bool,
+    ) -> Result<()> {
         let choices = |name: &str| [name.to_owned(), format!("{}.{name}", fleet.name())];
-        let workers = Vec::from_iter(fleet.workers().map(|(name, at)| (choices(name), at)));
+        let workers = fleet.workers().filter(|(_, at)| is_wanted(*at));
+        let workers = Vec::from_iter(workers.map(|(name, at)| (choices(name), at)));
         let removed = fleet.roster().parties(Kind::Worker);
         let removed = removed.filter(|(_, it)| !it.is_live() && it.address().is_some());
         let former = Vec::from_iter(removed.flat_map(|(_, it)| choices(&it.name)));

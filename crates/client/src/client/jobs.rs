@@ -69,7 +69,7 @@ impl Client {
     /// With no such limit, a search among several workers still ends: the ID may be mistyped, and
     /// the silent worker retired.
     pub async fn resolve_through_outage(&self, reference: &str) -> Result<JobId> {
-        let is_search = !reference.contains('/') && self.named_workers().len() > 1;
+        let is_search = !reference.contains('/') && self.workers_in_use().len() > 1;
         let (must_end, began) =
             (is_search && self.time_left().is_none(), tokio::time::Instant::now());
         loop {
@@ -87,8 +87,8 @@ impl Client {
         stream::iter(references).map(resolve).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
-    fn named_workers(&self) -> BTreeSet<Address> {
-        self.state().core.book().names().values().copied().collect()
+    pub(super) fn workers_in_use(&self) -> BTreeSet<Address> {
+        self.state().core.book().workers_in_use()
     }
 
     /// What is saved about a job. Asks nobody.
@@ -301,7 +301,7 @@ impl Client {
         Ok(())
     }
 
-    /// For a job that another machine made, asks this worker or else every named one, or their mirrors.
+    /// For a job that another machine made, asks this worker or else every one in use, or their mirrors.
     /// There is no such job only if all of them say so.
     pub(super) async fn find_id(&self, job: JobId, worker: Option<Address>) -> Result<JobId> {
         match self.with_jobs(vec![job], move |_| job).await {
@@ -320,7 +320,7 @@ impl Client {
             };
             answer.flatten().map(|answer| (worker, answer))
         };
-        let workers = worker.map_or_else(|| self.named_workers(), |worker| [worker].into());
+        let workers = worker.map_or_else(|| self.workers_in_use(), |worker| [worker].into());
         let mut answers = FuturesUnordered::from_iter(workers.into_iter().map(ask));
         let mut failure = Error::NoSuchJob(job.to_string());
         while let Some(answer) = answers.next().await {

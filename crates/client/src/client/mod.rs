@@ -104,6 +104,7 @@ struct Shared {
     spool: Arc<Spool>,
     synced_names: Arc<SyncedNames>,
     input_folders: input_folders::InputFolders,
+    roster_reads: inquiry::RosterReads,
 }
 
 impl Client {
@@ -158,6 +159,7 @@ impl Client {
                 link_news: Notify::new(),
                 synced_names: Arc::default(),
                 input_folders: Default::default(),
+                roster_reads: Default::default(),
             }),
             deadline,
         );

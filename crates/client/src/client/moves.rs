@@ -15,11 +15,12 @@ use sealrun_protocol::{
 
 impl Client {
     /// Fails unless each worker from which a draft takes a reagent answers for that key. With
-    /// `is_leaving`, no replacement that has been made by now can start there afterwards.
+    /// `is_leaving`, no replacement that has been made by now can start there afterwards. A draft with
+    /// `again` needs no answer, but a worker that gives one has counted the move too.
     pub(super) async fn clear_moves(&self, drafts: &[Draft], is_leaving: bool) -> Result<()> {
         let keyed = |(index, it): (usize, &Draft)| {
-            let (key, task) = (it.key.clone().filter(|_| !it.again)?, it.action.task()?);
-            Some((index, it.worker, task.to_owned(), key, it.replaces))
+            let (key, task) = (it.key.clone()?, it.action.task()?);
+            Some((index, it.worker, task.to_owned(), key, it.replaces, it.again))
         };
         let has_rivals = self.state().core.book().workers().nth(1).is_some();
         let all = drafts.iter().enumerate().take_while(|_| has_rivals);
@@ -29,9 +30,9 @@ impl Client {
         }
         let left = self.look(move |transaction| {
             let mut jobs = Vec::new();
-            for (index, next, task, key, replaces) in keyed {
+            for (index, next, task, key, replaces, again) in keyed {
                 transaction.recall_elsewhere(&key)?;
-                let left = transaction.state().core.book().left_behind(next, &task, &key);
+                let left = transaction.state().core.book().left_behind(next, &task, &key, again);
                 if !left.is_empty() {
                     transaction.recall_key(next, &key)?;
                     if !transaction.state().core.book().has_sent(next, &key, replaces) {
@@ -43,8 +44,13 @@ impl Client {
         });
         let left = left.await?;
         let clear_all = |is_leaving| {
-            let clear = move |(index, old)| async move {
-                self.clear_move(old, is_leaving).await.map_err(Error::at_index(index))
+            let clear = move |(index, old): (usize, (_, _, String))| async move {
+                if !drafts[index].again {
+                    return self.clear_move(old, is_leaving).await.map_err(Error::at_index(index));
+                } else if is_leaving {
+                    self.ask_for_standing(old.1, old.2, true).await;
+                }
+                Ok(())
             };
             stream::iter(left.clone()).map(clear).buffered(LOOKUPS_AT_ONCE).try_collect::<()>()
         };
@@ -53,25 +59,19 @@ impl Client {
         if is_leaving { clear_all(true).await } else { Ok(()) }
     }
 
-    /// Lets each replacement follow its key's moves, if this home knows where the key went or its user
-    /// says `again`. The plan then judges what became of it there.
+    /// Lets each replacement with `again` follow its key's moves. Only the user can say that a reagent is
+    /// back, since this home may not have seen them all.
     pub(super) async fn note_returns(&self, drafts: &mut [Draft]) -> Result<()> {
-        let asking = drafts.iter_mut().filter(|it| it.replaces.is_some());
+        let asking = drafts.iter_mut().filter(|it| it.again && it.replaces.is_some());
         let noted = Vec::from_iter(asking.map(|draft| self.note_return(draft)));
         stream::iter(noted).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
     async fn note_return(&self, draft: &mut Draft) -> Result<()> {
         let named = draft.replaces.and_then(Replaces::outcome).zip(draft.key.clone());
-        let Some(((old, digest), key)) = named else { return Ok(()) };
-        let (worker, asked) = (draft.worker, key.clone());
-        let was_away = self.look(move |transaction| {
-            transaction.recall_elsewhere(&asked)?;
-            Ok(transaction.state().core.book().was_elsewhere(worker, &asked))
-        });
-        if (draft.again || was_away.await?)
+        if let Some(((old, digest), key)) = named
             && let Some(Standing::Unstarted(job, moves @ 1..)) =
-                self.ask_for_standing(worker, key, false).await
+                self.ask_for_standing(draft.worker, key, false).await
             && job == old
         {
             draft.replaces = Some(Replaces::Back(old, digest, moves));
@@ -101,7 +101,7 @@ impl Client {
     }
 
     /// Only the worker answers, since its mirrors cannot read what is left with them.
-    async fn ask_for_standing(
+    pub(super) async fn ask_for_standing(
         &self,
         worker: Address,
         key: String,

@@ -38,7 +38,7 @@ impl Book {
         if own.again {
             return None;
         }
-        let fleet_of = |it: &Entry| self.worker(it.worker)?.card.as_ref()?.fleet;
+        let fleet_of = |it: &Entry| self.fleet_of(it.worker);
         let is_marked = |it: &Entry| self.is_reagent(it);
         let is_rival = |it: &Entry| {
             // A fleet gives the key to only one of the two, if both ask for it.
@@ -48,7 +48,7 @@ impl Book {
         };
         let (job, it) = self
             .alike_elsewhere(own.worker, key)
-            .find(|(job, it)| !it.again && is_rival(it) && self.may_have_run(*job, own.worker))?;
+            .find(|(job, it)| is_rival(it) && self.may_have_run(*job, own.worker))?;
         Some(Objection::Elsewhere { worker: self.name_of(it.worker), job })
     }
 }

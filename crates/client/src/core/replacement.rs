@@ -52,14 +52,15 @@ impl Book {
     }
 
     /// Those of them from whose workers a job of this task on `next` would take a reagent, with no
-    /// coordinator to stop a second run. There are none if the plan will name a rival anyway.
+    /// coordinator to stop a second run. There are none if the plan will name a rival anyway, which it
+    /// does not with `again`.
     pub fn left_behind(
         &self,
         next: Address,
         task: &str,
         key: &str,
+        again: bool,
     ) -> Vec<(JobId, Address, String)> {
-        let fleet_of = |worker| self.worker(worker)?.card.as_ref()?.fleet;
         let consumes = self.requires_key(next, task);
         let is_same_reagent = |old: &Entry| match old.task() {
             Some(other) if other != task => {
@@ -69,15 +70,11 @@ impl Book {
         };
         let mut jobs = self.unstarted_elsewhere(next, key);
         jobs.retain(|(job, worker, _)| {
-            fleet_of(next).is_none_or(|it| fleet_of(*worker) != Some(it))
+            self.fleet_of(next).is_none_or(|it| self.fleet_of(*worker) != Some(it))
                 && self.job(*job).is_some_and(is_same_reagent)
-                && !(consumes && self.consumer_elsewhere(next, key).is_some())
+                && (again || !consumes || self.consumer_elsewhere(next, key).is_none())
         });
         jobs
-    }
-
-    pub fn was_elsewhere(&self, worker: Address, key: &str) -> bool {
-        self.alike_elsewhere(worker, key).next().is_some()
     }
 
     /// Whether a request would only repeat one that has the key on this worker, or may get it.

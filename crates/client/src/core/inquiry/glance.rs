@@ -1,9 +1,9 @@
-//! Finds out whether a worker has gained its first reagent task since this home last reached it.
+//! Finds out whether a worker must be asked about keys, if its saved card says that it need not.
 //!
-//! Most such workers never will, so one of which nothing can be learnt stops no reagent elsewhere.
+//! It may since have gained its first reagent task, allowed this user, or left its fleet.
 
 use super::{Core, mirrors::Poll};
-use crate::core::QueryId;
+use crate::core::{Pinned, QueryId};
 use sealrun_protocol::{
     Address, Now,
     key_list::{SignedWord, whole_tag},
@@ -11,7 +11,7 @@ use sealrun_protocol::{
 };
 use std::time::Duration;
 
-/// For the worker, or one of its mirrors, to show that it has reagents.
+/// For a worker of the job's own fleet to show that it has left. A third of them may be off.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Glance {
@@ -20,7 +20,10 @@ pub(super) struct Glance {
     poll: Option<Poll>,
     /// Whether its mirrors keep a list of keys, once they have said.
     has_list: Option<bool>,
-    give_up_at: Duration,
+    /// That of the worker which is to get the keys.
+    fleet: Option<Address>,
+    /// Only if it may be in that fleet, since silence excuses no other worker.
+    give_up_at: Option<Duration>,
 }
 
 pub(super) enum Sight {
@@ -35,33 +38,42 @@ impl Glance {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        let retry_at = self.poll.as_ref().map_or(Duration::MAX, |poll| poll.retry_at);
-        self.has_list.is_none().then(|| retry_at.min(self.give_up_at))
+        let poll = self.poll.as_ref().filter(|_| self.has_list.is_none());
+        poll.map(|it| it.retry_at).or(self.give_up_at)
     }
 }
 
 impl Core {
-    pub(super) fn begin_glance(&mut self, worker: Address, now: Now) -> Glance {
+    pub(super) fn begin_glance(
+        &mut self,
+        worker: Address,
+        fleet: Option<Address>,
+        now: Now,
+    ) -> Glance {
         let query = self.query(worker, ClientMessage::Tasks);
-        Glance { worker, query, poll: None, has_list: None, give_up_at: now.tick + PATIENCE }
+        // A card names its fleet only to a user who has a grant.
+        let may_be_in = |it: &Pinned| it.is_in(fleet) || fleet.is_some() && !it.is_granted();
+        let give_up_at =
+            self.book.worker(worker).is_some_and(may_be_in).then(|| now.tick + PATIENCE);
+        Glance { worker, query, poll: None, has_list: None, fleet, give_up_at }
     }
 
     /// `None` while it must go on. `is_late` says that the worker may have lost power unnoticed.
     pub(super) fn look(&mut self, glance: &mut Glance, is_late: bool, now: Now) -> Option<Sight> {
         let worker = glance.worker;
-        let Some(pinned) = self.book.worker(worker).filter(|it| it.is_in_use()) else {
-            return Some(Sight::Nothing);
-        };
+        let Some(pinned) = self.book.worker(worker) else { return Some(Sight::Nothing) };
         let is_open =
             self.peers.get(&worker).is_some_and(|it| it.queries.contains_key(&glance.query));
         let is_hidden = pinned.card.as_ref().is_some_and(|it| it.hides_keys == Some(true));
         match glance.has_list {
-            _ if pinned.shows_reagents() => Some(Sight::Reagents),
+            _ if pinned.is_rival_of(glance.fleet) => Some(Sight::Reagents),
             _ if !is_open => Some(Sight::Nothing),
+            _ if let Some(at) = glance.give_up_at => {
+                (at <= now.tick || self.is_absent(worker)).then_some(Sight::Nothing)
+            }
             // Only a card has the secret with which to search that list.
             Some(true) => None,
             Some(false) => Some(Sight::Nothing),
-            None if glance.give_up_at <= now.tick => Some(Sight::Nothing),
             None if !is_late && !self.is_absent(worker) => None,
             // Its mirrors would show the list that it had then, of reagents that this user may not run.
             None if is_hidden => Some(Sight::Nothing),

@@ -26,8 +26,8 @@ const FRESH: Duration = Duration::from_secs(5);
 pub(super) struct Inquiries {
     rounds: BTreeMap<Inquiry, Round>,
     last: u64,
-    /// By worker and key, with the end of their rounds.
-    findings: BTreeMap<Address, BTreeMap<String, (Finding, Now)>>,
+    /// By the worker that is to get them, the one that was asked, and key. With the end of their rounds.
+    findings: BTreeMap<(Address, Address), BTreeMap<String, (Finding, Now)>>,
     /// The requests that are held back, and whether a round is asking for each.
     held: BTreeMap<JobId, bool>,
     /// What [`Gate::passage`] has found, and the core has yet to act on.
@@ -80,23 +80,29 @@ pub(super) struct Gate<'a> {
 }
 
 impl Book {
-    /// The workers that may have consumed a key which this task is to get, and that no fleet keeps from it.
-    /// They may give the task different names, and may differ on whether it needs a key.
-    fn to_ask(&self, worker: Address, task: &str, is_reagent: bool) -> Vec<Address> {
-        let fleet_of = |pinned: &Pinned| pinned.card.as_ref()?.fleet;
-        let fleet = self.worker(worker).and_then(fleet_of);
-        let others = self.workers().filter(|(address, pinned)| {
-            *address != worker
-                && (fleet.is_none() || fleet_of(pinned) != fleet)
-                && pinned.is_in_use()
-                && (is_reagent || pinned.requires_key(task))
-        });
-        others.map(|(address, _)| address).collect()
+    /// Those that have a name, and those that were used by their address and never removed.
+    pub fn workers_in_use(&self) -> BTreeSet<Address> {
+        let unnamed = self.workers().filter(|(_, it)| !it.is_removed && it.is_granted());
+        unnamed.map(|(address, _)| address).chain(self.names().values().copied()).collect()
     }
 
-    /// Whether this home itself has sent the key there with `again`, and so means both runs.
-    fn means_both(&self, other: Address, key: &str) -> bool {
-        self.keyed(other, key).any(|(_, it)| it.again && it.made_ms.is_some())
+    /// The fleet whose roster the worker followed when it last gave this user a grant.
+    pub fn fleet_of(&self, worker: Address) -> Option<Address> {
+        self.worker(worker)?.card.as_ref()?.fleet
+    }
+
+    /// The workers that may have consumed a key which this task is to get. They may give the task
+    /// different names, and may differ on whether it needs a key. What is saved of a worker's grant or
+    /// fleet may be old, so that is left to a glance.
+    fn to_ask(&self, worker: Address, task: &str, is_reagent: bool) -> Vec<Address> {
+        let fleet = self.fleet_of(worker);
+        let may_have_it = |pinned: &Pinned| {
+            // A fleet may have a thousand machines that run no reagents.
+            let is_bystander = pinned.is_in(fleet) && !pinned.shows_reagents();
+            !is_bystander && (is_reagent || pinned.requires_key(task))
+        };
+        let others = self.workers_in_use().into_iter().filter(|other| *other != worker);
+        others.filter(|other| self.worker(*other).is_some_and(may_have_it)).collect()
     }
 
     /// Whether that worker has signed that no job of its own has consumed the key, or will, and no
@@ -119,8 +125,17 @@ impl Pinned {
         has_list || self.tasks.iter().any(|it| it.require_key)
     }
 
-    fn is_in_use(&self) -> bool {
-        !self.is_removed && self.card.as_ref().is_some_and(|card| card.grant.is_some())
+    fn is_granted(&self) -> bool {
+        self.card.as_ref().is_some_and(|card| card.grant.is_some())
+    }
+
+    fn is_in(&self, fleet: Option<Address>) -> bool {
+        fleet.is_some() && self.card.as_ref().is_some_and(|card| card.fleet == fleet)
+    }
+
+    /// Whether it has reagents for this user, and this fleet does not keep keys from it.
+    fn is_rival_of(&self, fleet: Option<Address>) -> bool {
+        self.is_granted() && self.shows_reagents() && !self.is_in(fleet)
     }
 }
 
@@ -137,12 +152,17 @@ impl Inquiries {
         self.rounds.values().map(Round::timeout).chain(self.retry_at).min()
     }
 
-    fn standing(&self, book: &Book, others: &[Address], key: &str, now: Now) -> Standing {
+    fn standing(
+        &self,
+        book: &Book,
+        (worker, others): (Address, &[Address]),
+        key: &str,
+        now: Now,
+    ) -> Standing {
         let at = |&other: &Address| {
-            let found = self.findings.get(&other).and_then(|keys| keys.get(key));
+            let found = self.findings.get(&(worker, other)).and_then(|keys| keys.get(key));
             match found.filter(|(_, then)| is_fresh(*then, now)).map(|(finding, _)| finding) {
                 Some(Finding::Free) => Standing::Free,
-                _ if book.means_both(other, key) => Standing::Free,
                 None => Standing::Unasked,
                 Some(Finding::Taken) => Standing::Taken(other),
                 Some(_) if book.never_will(other, key) => Standing::Free,
@@ -168,7 +188,8 @@ impl Gate<'_> {
                 let kind = (task, book.is_reagent(entry));
                 others.take_if(|(last, _)| *last != kind);
                 let new = || (kind, book.to_ask(entry.worker, task, kind.1));
-                inquiries.standing(book, &others.get_or_insert_with(new).1, key, *now)
+                let others = &others.get_or_insert_with(new).1;
+                inquiries.standing(book, (entry.worker, others), key, *now)
             }
             None => Standing::Free,
         };
@@ -200,7 +221,7 @@ impl Core {
     ) -> Option<Inquiry> {
         let others = self.others_for(worker, task);
         let is_needed = self.link_is_up && !others.is_empty() && !keys.is_empty();
-        is_needed.then(|| self.begin_round(others, keys, Vec::new(), now))
+        is_needed.then(|| self.begin_round((worker, others), keys, Vec::new(), now))
     }
 
     /// [`Core::searches_ended`] changes when that is over.
@@ -214,8 +235,8 @@ impl Core {
         let Some((task, key)) = keyed.filter(|_| !self.inquiries.findings.is_empty()) else {
             return Ok(());
         };
-        match self.inquiries.standing(&self.book, &self.others_for(request.worker, task), key, now)
-        {
+        let others = self.others_for(request.worker, task);
+        match self.inquiries.standing(&self.book, (request.worker, &others), key, now) {
             Standing::Free | Standing::Unasked => Ok(()),
             Standing::Unanswered(other) => Err(PlanError::Unanswered(self.book.name_of(other))),
             Standing::Taken(other) => {
@@ -249,7 +270,8 @@ impl Core {
         }
         for ((worker, task, is_reagent), jobs) in unasked {
             let keys = jobs.iter().filter_map(|job| self.book.job(*job)?.key.clone()).collect();
-            self.begin_round(self.book.to_ask(worker, &task, is_reagent), keys, jobs, now);
+            let others = self.book.to_ask(worker, &task, is_reagent);
+            self.begin_round((worker, others), keys, jobs, now);
         }
         has_news
     }

@@ -23,12 +23,14 @@ const SILENCE: Duration = Duration::from_millis(700);
 const WINDOW: usize = 2;
 
 pub(super) struct Round {
+    /// The one that is to get the keys.
+    worker: Address,
     keys: Vec<String>,
     /// Each worker's lie together.
     parts: Vec<Part>,
-    /// At the workers that had no reagents when they were last reached.
+    /// At the workers that were no rivals when they were last reached.
     glances: Vec<Glance>,
-    /// Those that still show none.
+    /// Those that still are none.
     bystanders: Vec<Address>,
     /// The requests that wait for it.
     jobs: Vec<JobId>,
@@ -82,13 +84,14 @@ impl Core {
 
     pub(super) fn begin_round(
         &mut self,
-        workers: Vec<Address>,
+        (worker, others): (Address, Vec<Address>),
         keys: BTreeSet<String>,
         jobs: Vec<JobId>,
         now: Now,
     ) -> Inquiry {
         let failures = if jobs.is_empty() { 0 } else { self.inquiries.failures };
         let mut round = Round {
+            worker,
             keys: keys.into_iter().collect(),
             parts: Vec::new(),
             glances: Vec::new(),
@@ -98,10 +101,11 @@ impl Core {
             progress: now,
             silent_at: Some(now.tick + SILENCE),
         };
-        for worker in workers {
-            match self.book.worker(worker).is_some_and(Pinned::shows_reagents) {
-                true => self.add_parts(&mut round, worker),
-                false => round.glances.push(self.begin_glance(worker, now)),
+        let fleet = self.book.fleet_of(worker);
+        for other in others {
+            match self.book.worker(other).is_some_and(|it| it.is_rival_of(fleet)) {
+                true => self.add_parts(&mut round, other),
+                false => round.glances.push(self.begin_glance(other, fleet, now)),
             }
         }
         self.inquiries.last += 1;
@@ -114,10 +118,8 @@ impl Core {
         for (inquiry, mut round) in mem::take(&mut self.inquiries.rounds) {
             round.silent_at.take_if(|at| *at <= now.tick);
             self.advance_glances(&mut round, now);
-            // A worker that has ended the user's grant shows that in its card, and says no more.
-            let is_awaited =
-                |part: &Part| self.book.worker(part.worker).is_some_and(Pinned::is_in_use);
-            let is_over = round.glances.is_empty() && !round.open().any(is_awaited);
+            self.excuse_ungranted(&mut round);
+            let is_over = round.glances.is_empty() && round.open().next().is_none();
             if is_over || round.progress.tick + round.patience <= now.tick {
                 self.end_round(round, now);
             } else {
@@ -138,6 +140,14 @@ impl Core {
             let number = self.rng.u64();
             let query = self.query(worker, ClientMessage::Keys(number, keys.clone()));
             round.parts.push(Part { worker, keys, number, query, poll: None, answer: None });
+        }
+    }
+
+    /// A worker that has ended the user's grant shows that in its card, and says no more.
+    fn excuse_ungranted(&self, round: &mut Round) {
+        for part in round.parts.iter_mut().filter(|part| part.answer.is_none()) {
+            let is_granted = self.book.worker(part.worker).is_some_and(Pinned::is_granted);
+            part.answer = (!is_granted).then(|| (BTreeSet::new(), Finding::Free));
         }
     }
 
@@ -211,13 +221,13 @@ impl Core {
                 };
                 (key.clone(), (finding, now))
             });
-            inquiries.findings.entry(*worker).or_default().extend(found);
+            inquiries.findings.entry((round.worker, *worker)).or_default().extend(found);
         }
         let unseen = glances.iter().map(|it| (it.worker, Finding::Unanswered));
         let seen = bystanders.iter().map(|&worker| (worker, Finding::Free));
         for (worker, finding) in unseen.chain(seen).filter(|_| counts) {
             let found = keys.iter().map(|key| (key.clone(), (finding, now)));
-            inquiries.findings.entry(worker).or_default().extend(found);
+            inquiries.findings.entry((round.worker, worker)).or_default().extend(found);
         }
         if glances.is_empty() && round.open().next().is_none() {
             inquiries.failures = 0;

@@ -279,8 +279,49 @@ fn a_worker_without_reagents_stops_none_elsewhere() -> Told {
         story.expect_answers(&[("FC1", Said::Free)])?;
         assert!(story.world.now - began < Duration::from_secs(1));
     }
+    // It may have gained some since.
     story.world.nodes.iter_mut().for_each(|node| node.deaf_until = Duration::MAX);
-    story.expect_answers(&[("FC2", Said::Free)])
+    story.expect_answers(&[("FC2", Said::Unanswered)])
+}
+
+/// The second home has removed one of its two names, or has a card from before its grant, or from its
+/// time in the instrument's fleet.
+#[test]
+fn nothing_that_a_home_has_saved_excuses_a_worker() -> Told {
+    for (is_renamed, is_ungranted, has_left) in
+        (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0))
+    {
+        let mut story = begin(0)?;
+        let job = story.send_key(FIRST, "reagent", "FC1", false);
+        story.await_entry(FIRST, job, |it| !it.is_open())?;
+        story.world.abandon_queries(SECOND);
+        let (worker, instrument) = (story.world.worker.address(), story.instrument());
+        let book = story.world.clients[SECOND].book().expect("it runs");
+        let mut records = vec![Record::Name("new".into(), Some(worker))];
+        records.extend(is_renamed.then_some(Record::Removed(worker)));
+        for at in [worker, instrument] {
+            let pinned = book.worker(at).expect("it was reached");
+            let mut card = pinned.card.clone().expect("it was reached");
+            card.grant.take_if(|_| is_ungranted && at == worker);
+            card.fleet = card.grant.and(has_left.then_some(instrument));
+            records.push(Record::Card(at, card, pinned.seen_ms, None));
+        }
+        story.world.transact(SECOND, |it| it.commit(records));
+        story.expect_answers(&[("FC1", Said::Taken), ("FC2", Said::Free)])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_earlier_again_does_not_speak_for_a_later_request() -> Told {
+    let mut story = begin(0)?;
+    let mut typo = Draft { key: Some("FC1".into()), again: true, ..story.draft("reagent") };
+    typo.params.insert("unknown".into(), "1".into());
+    let typo = story.world.submit(SECOND, vec![typo])[0];
+    story.await_entry(SECOND, typo, Entry::is_turned_away)?;
+    let job = story.send_key(FIRST, "reagent", "FC1", false);
+    story.await_entry(FIRST, job, |it| !it.is_open())?;
+    story.expect_answers(&[("FC1", Said::Taken)])
 }
 
 #[test]
