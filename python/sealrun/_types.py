@@ -108,6 +108,8 @@ class Job:
     replaces: str | None
     replaced_by: str | None
     """The job that has its key now, or may yet take it, as far as this home knows."""
+    may_be_replaced: bool
+    """It never started, but its worker has not just confirmed that no other job has its key."""
     queue_place: int | None
     waiting: str | None
     suspended: bool
@@ -145,12 +147,13 @@ class Job:
     def never_will(self) -> bool:
         """Whether it never started, and no user can start its key on that worker.
 
-        It is false if this home also gave the key to `other_worker`, or to the job `replaced_by`.
+        It is false if this home also gave the key to `other_worker`, or to the job `replaced_by`,
+        and while it `may_be_replaced`.
         Only this makes it safe to go to another worker.
         """
         is_for_all = self.key is None or self.key_scope == "worker"
         has_outcome = self.outcome_digest is not None and not self.contradiction
-        is_final = has_outcome and not (self.other_worker or self.replaced_by)
+        is_final = has_outcome and not (self.other_worker or self.replaced_by or self.may_be_replaced)
         return is_final and self.started is False and is_for_all
 
     def url(self, path: str) -> str:

@@ -239,7 +239,7 @@ impl Client {
         self.call_for(limit, |client| async move {
             let ids = client.cancel_many(jobs, reach).await?;
             within(client.time_left(), client.all_cancelled(&ids, leave)).await?;
-            let jobs = client.views(&ids).await?;
+            let jobs = client.confirmed_views(&ids).await?;
             jobs.iter().for_each(|job| client.given(job, rust::Given::Output));
             Ok(jobs)
         })

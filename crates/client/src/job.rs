@@ -96,6 +96,8 @@ pub struct Job {
     /// The job that has its key now, or may yet take it, as far as this home knows.
     #[schema(value_type = Option<String>)]
     pub replaced_by: Option<JobId>,
+    /// It never started, but its worker has not just confirmed that no other job has its key.
+    pub may_be_replaced: bool,
     /// Roughly how many jobs will start before it.
     pub queue_place: Option<u64>,
     /// What holds it up, if that is known. A hint only.
@@ -253,6 +255,11 @@ impl Job {
     /// The view of a job in a book, at `wall_ms` on this machine's clock.
     pub fn of(book: &Book, request: JobId, wall_ms: u64) -> Option<Self> {
         let (job, entry) = book.answering(request)?;
+        if let Some(view) = book.aim_of(entry).and_then(|own| Self::of(book, own, wall_ms)) {
+            let cancel_left =
+                entry.is_cancel_left() && (view.cancel_left || !view.cancel_requested);
+            return Some(Self { request, cancel_requested: true, cancel_left, ..view });
+        }
         let local = |time_ms| Time(book.local_ms(entry.worker, time_ms));
         // An alias has the same content, and its request is always at hand.
         let asked = book.job(request)?;
@@ -306,15 +313,19 @@ impl Job {
     /// whose key is spent for every user, and that has no [`Job::other_worker`]. Only then is it safe
     /// to go to another worker.
     pub fn never_will(&self) -> bool {
+        self.never_will_as_saved() && !self.may_be_replaced
+    }
+
+    pub(crate) fn never_will_as_saved(&self) -> bool {
         let is_for_all = self.key.is_none() || self.key_scope == Some(KeyScope::Worker);
         let has_outcome = self.outcome_digest.is_some() && !self.contradiction;
         let is_final = has_outcome && self.replaced_by.is_none();
         is_final && self.started == Some(false) && is_for_all && self.other_worker.is_none()
     }
 
-    /// Whether it would tell its user to take what its key names to another worker.
+    /// Whether, with its worker's word, it would tell its user to take what its key names to another.
     pub(crate) fn frees_key(&self) -> bool {
-        self.key.is_some() && self.never_will()
+        self.key.is_some() && self.never_will_as_saved()
     }
 
     pub(crate) fn has_result(&self) -> bool {

@@ -60,6 +60,9 @@ pub fn started(job: &Job) -> String {
             return format!("no, and it never will on {}", text::line(&job.worker));
         }
         _ if job.never_will() => "no, and it never will",
+        _ if job.may_be_replaced => {
+            "this job did not, but its worker has not confirmed that no other job has its key now"
+        }
         (_, JobState::Refused) if job.key.is_none() => "this request did not, and cannot",
         (_, JobState::Refused) => {
             "this request did not, and cannot; that says nothing of other requests with its key"
@@ -145,6 +148,10 @@ pub fn next_step(job: &Job) -> Option<String> {
         _ if job.never_will() && job.key.is_some() => {
             format!("its key stays spent on this worker, and the work may go to another; to run it here after all, add --replace={id}")
         }
+        _ if job.may_be_replaced => format!(
+            "another of your machines may have replaced it, or the lab freed its key; before you take \
+             the work elsewhere, see `sealrun status {id}` while the worker is on"
+        ),
         _ if job.never_will() => "to run the work after all, repeat the command".into(),
         JobState::Failed if job.started == Some(false) && !job.sources.is_empty() => {
             format!("your key stays spent; unless another job may have used its sample, fix the cause, and \

@@ -80,8 +80,11 @@ pub async fn cancelled(
             Some(error) = story => Err(error),
         }
     };
-    stop.within(answers).await.transpose().context(unanswered)?;
-    client.views(ids).await.context(unanswered)
+    match stop.within(answers).await.transpose().context(unanswered)? {
+        Some(()) => client.confirmed_views(ids).await,
+        None => client.views(ids).await,
+    }
+    .context(unanswered)
 }
 
 /// Says what became of a set that was cancelled.

@@ -27,9 +27,11 @@ impl Client {
         };
         let (worker, key) = (self.find_worker(worker).await?, key.to_string());
         self.freshen(worker, &[]).await?;
-        let spent_by = self.job_to_cancel(worker, &key).await?;
+        if self.with_key(worker, &key, |jobs| jobs.is_only_shared()).await? {
+            self.refuse_colleagues_key(worker, &key).await?;
+        }
         self.link();
-        self.transact(move |transaction| transaction.cancel_key(worker, key, spent_by)).await
+        self.transact(move |transaction| transaction.cancel_key(worker, key)).await
     }
 
     /// Like [`Client::cancel`], for all of these jobs or none. Each worker cancels its share at once,
@@ -39,7 +41,7 @@ impl Client {
         let workers = &self.fresh_workers(names.collect()).await?;
         let target = |reference: String| async move {
             match reference.split_once('/') {
-                Some((worker, key)) => Ok(Target::Key(workers[worker], key.into(), None)),
+                Some((worker, key)) => Ok(Target::Key(workers[worker], key.into())),
                 None => self.own_job(&reference).await.map(Target::Job),
             }
         };
@@ -75,6 +77,8 @@ impl Client {
             if !job.state.is_over() {
                 return Ok(job);
             }
+        } else {
+            self.await_answers(&[id]).await?;
         }
         self.wait(id).await
     }
@@ -82,10 +86,31 @@ impl Client {
     /// Likewise for a set. It does not wait for a running job that [`Reach::Queued`] has spared.
     pub async fn all_cancelled(&self, ids: &[JobId], leave: bool) -> Result<()> {
         if !self.leave_cancels(ids, leave).await? {
-            let mut answers = self.follow(ids, Goal::Cancelled).await?;
-            while answers.next().await.transpose()?.is_some() {}
+            self.await_answers(ids).await?;
         }
         Ok(())
+    }
+
+    /// A replacement answers for a cancel of its key, which the worker must have as well.
+    async fn await_answers(&self, ids: &[JobId]) -> Result<()> {
+        let mut all = ids.to_vec();
+        let all = self.with_jobs(ids.to_vec(), move |state| {
+            let book = state.core.book();
+            let heirs =
+                all.iter().filter_map(|id| book.job(*id)).filter(|it| it.replaces().is_some());
+            let keys = heirs.filter_map(|it| Some((it.worker, it.key.as_ref()?)));
+            let cancels = keys.flat_map(|(worker, key)| book.key_cancels(worker, key));
+            all.extend(Vec::from_iter(cancels.filter(|it| it.1.is_open()).map(|it| it.0)));
+            all
+        });
+        let (mut answers, mut unread) =
+            (self.follow(&all.await?, Goal::Cancelled).await?, Vec::new());
+        while let Some(job) = answers.next().await.transpose()? {
+            unread.extend(job.user.is_none().then_some(job.job));
+        }
+        // A key may have led to another machine's job.
+        let learn = |job| self.learn_request(job);
+        stream::iter(unread).map(learn).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
     /// Returns false if their outcomes are still to be awaited.
@@ -137,13 +162,11 @@ impl Client {
                 self.is_pool(worker).then_some(()).ok_or(Error::NoPool(name))?;
             }
         }
-        let ask = |(target, is_in_doubt)| async move {
-            match target {
-                Target::Key(worker, key, _) if is_in_doubt => {
-                    self.job_to_cancel(worker, &key).await.map(|job| Target::Key(worker, key, job))
-                }
-                target => Ok(target),
+        let ask = |(target, is_shared)| async move {
+            if let (Target::Key(worker, key), true) = (&target, is_shared) {
+                self.refuse_colleagues_key(*worker, key).await?;
             }
+            Ok::<_, Error>(target)
         };
         let targets =
             stream::iter(narrowed).map(ask).buffered(LOOKUPS_AT_ONCE).try_collect().await?;

@@ -188,7 +188,7 @@ impl Client {
         // The mirrors have a large result too, so only a lost link is a reason to stop at once.
         self.briefly_unless(Box::pin(self.describe_result(&mut job)), |_| false).await;
         self.note_returned(&job, Given::End);
-        self.look_for_heir(job).await
+        self.confirm_key(job).await
     }
 
     /// For a wait whose time has run out: asks once more about the jobs that were last heard of as

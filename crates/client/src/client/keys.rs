@@ -52,7 +52,8 @@ impl Client {
     }
 
     /// Fails if one of these keyed jobs is open on a worker to which the set no longer gives it.
-    /// Submitting checks that too, but only for the part that it is given.
+    /// Submitting checks that too, but only for the part that it is given. A key that is cancelled
+    /// after this call is given to no replacement of the set.
     pub async fn check_moves(&self, specs: impl Iterator<Item = Spec>) -> Result<Spread> {
         let (mut drafts, mut workers) = (Vec::new(), Default::default());
         for (index, spec) in specs.enumerate() {
@@ -63,7 +64,8 @@ impl Client {
             drafts.push(self.outline(worker, spec).map_err(Error::at_index(index))?.draft);
         }
         self.look(move |transaction| {
-            transaction.check_moves(&drafts).map(|()| Spread::of_drafts(&drafts))
+            transaction.check_moves(&drafts)?;
+            Ok(transaction.state().core.note_cancels(Spread::of_drafts(&drafts)))
         })
         .await
     }
@@ -75,10 +77,12 @@ impl Client {
         mut specs: Vec<Spec>,
         attempt: impl Fn(Vec<Spec>) -> F,
     ) -> Result<T> {
+        self.note_cancels(&mut specs).await?;
         if specs.iter().all(|it| it.key.is_none() || it.again) {
             return attempt(specs).await;
         }
         self.learn_heirs_elsewhere(&specs).await?;
+        self.learn_retries(&specs).await?;
         match attempt(specs.clone()).await {
             Err(Error::Spec { index, source })
                 if source.is_for_other_worker() && self.is_spent(&specs[index]).await => {}
@@ -107,22 +111,15 @@ impl Client {
         self.with_key(worker, key, |jobs| jobs.was_spent()).await.unwrap_or(false)
     }
 
-    /// The user's job that has a key which is to be cancelled, if the worker names one.
-    pub(super) async fn job_to_cancel(&self, worker: Address, key: &str) -> Result<Option<JobId>> {
-        let (was_spent, has_requests) =
-            self.with_key(worker, key, |jobs| (jobs.was_spent(), jobs.has_requests())).await?;
-        // Otherwise the cancel itself is the question.
-        if was_spent
-            && let Some(WorkerMessage::Found(_, Some(job))) =
-                self.ask_briefly_for_key(worker, key).await
+    /// Fails if the worker says that the key leads to a colleague's job.
+    pub(super) async fn refuse_colleagues_key(&self, worker: Address, key: &str) -> Result<()> {
+        if let Some(WorkerMessage::Found(_, Some(job))) =
+            self.ask_briefly_for_key(worker, key).await
         {
             self.learn_request(job).await?;
-            return match self.refuse_colleagues(job).await {
-                Err(Error::Denied(..)) | Ok(Owner::Unknown) if has_requests => Ok(None),
-                own => own.map(|_| Some(job)),
-            };
+            self.refuse_colleagues(job).await?;
         }
-        Ok(None)
+        Ok(())
     }
 
     /// It may have been freed for a later job, which a silent worker's mirrors can name.

@@ -9,6 +9,7 @@ mod driver;
 mod events;
 mod fleet;
 mod head_start;
+mod heirs;
 mod history;
 mod input_folders;
 mod inquiry;

@@ -59,20 +59,25 @@ impl Client {
         if is_leaving { clear_all(true).await } else { Ok(()) }
     }
 
-    /// Lets each replacement with `again` follow its key's moves. Only the user can say that a reagent is
-    /// back, since this home may not have seen them all.
+    /// Lets each replacement follow its key's moves, if this home made the only one or its user says
+    /// `again`. The plan then judges what became of it there.
     pub(super) async fn note_returns(&self, drafts: &mut [Draft]) -> Result<()> {
-        let asking = drafts.iter_mut().filter(|it| it.again && it.replaces.is_some());
+        let asking = drafts.iter_mut().filter(|it| it.replaces.is_some());
         let noted = Vec::from_iter(asking.map(|draft| self.note_return(draft)));
         stream::iter(noted).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
     async fn note_return(&self, draft: &mut Draft) -> Result<()> {
         let named = draft.replaces.and_then(Replaces::outcome).zip(draft.key.clone());
-        if let Some(((old, digest), key)) = named
-            && let Some(Standing::Unstarted(job, moves @ 1..)) =
+        let Some(((old, digest), key)) = named else { return Ok(()) };
+        let again = draft.again;
+        let known = self.with_jobs(vec![old], move |it| it.core.book().moves_to_follow(old, again));
+        let known = known.await?;
+        if known > 0
+            && let Some(Standing::Unstarted(job, moves)) =
                 self.ask_for_standing(draft.worker, key, false).await
             && job == old
+            && (1..=known).contains(&moves)
         {
             draft.replaces = Some(Replaces::Back(old, digest, moves));
         }

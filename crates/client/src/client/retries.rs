@@ -72,6 +72,6 @@ impl Client {
             job.key_scope == Some(KeyScope::Worker) || job.task.as_deref().is_some_and(needs_key);
         matches!(job.state, Failed | Interrupted | Cancelled)
             && !job.contradiction
-            && (!is_reagent || job.never_will())
+            && (!is_reagent || job.never_will_as_saved())
     }
 }

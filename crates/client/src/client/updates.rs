@@ -311,7 +311,7 @@ impl Updates {
         let listing = async move {
             client.restore_text(&mut job).await;
             client.describe_result(&mut job).await;
-            (job.request, client.look_for_heir(job).await)
+            (job.request, client.confirm_key(job).await)
         };
         self.listings.spawn_on(listing, &self.client.0.runtime);
     }

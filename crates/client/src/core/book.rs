@@ -391,6 +391,7 @@ impl Book {
             Fact::Request { signed, made_ms, intent } => {
                 let Some(entry) = self.add_request(job, signed) else { return };
                 (entry.made_ms, entry.intent) = (Some(made_ms), intent);
+                entry.imply_cancel();
                 let (order, tag) = (entry.order, intent.or_else(|| entry.rival_tag()));
                 self.tagged.extend(tag.map(|tag| (tag, order, job)));
             }
@@ -410,7 +411,7 @@ impl Book {
                 self.set(job, |entry| entry.saved_on = Some((day, digest)))
             }
             Fact::Cancel => {
-                self.set(job, |entry| entry.cancels.alone = true);
+                self.set(job, Entry::cancel_alone);
                 self.note_alias(job);
             }
             Fact::CancelInSet(reach) => {
@@ -447,6 +448,7 @@ impl Book {
                 self.set(job, |entry| entry.seen = true);
             }
             Fact::Again => self.set(job, |entry| entry.again = true),
+            Fact::Outranks(twin) => self.set(job, |entry| _ = entry.outranks.insert(twin)),
             Fact::Moved => self.set(job, |entry| entry.has_moved = true),
             Fact::Guessed(guess) => self.set(job, |entry| entry.guess = Some(guess.into())),
             Fact::Replaced => self.set(job, |entry| entry.replaced = true),

@@ -65,6 +65,20 @@ impl Entry {
         self.cancels.in_set == Some(Reach::Abandon)
     }
 
+    /// A power cut may keep a cancel by key without the record of its reach. It then has the least.
+    pub(super) fn imply_cancel(&mut self) {
+        if self.is_key_cancel() && self.cancels.reach().is_none() {
+            self.cancels.in_set = Some(Reach::Queued);
+            self.update_cancel();
+        }
+    }
+
+    pub(super) fn cancel_alone(&mut self) {
+        let is_implied = self.is_key_cancel() && self.cancels.in_set == Some(Reach::Queued);
+        self.cancels.in_set.take_if(|_| is_implied);
+        self.cancels.alone = true;
+    }
+
     /// Call it after any change of [`Self::cancels`] or [`Self::running`].
     pub(super) fn update_cancel(&mut self) {
         let reach = self.cancels.reach().filter(|_| !self.is_spared());

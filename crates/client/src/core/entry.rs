@@ -31,6 +31,8 @@ pub struct Entry {
     pub cancel: bool,
     /// See [`Fact::Again`].
     pub again: bool,
+    /// See [`Fact::Outranks`].
+    pub(super) outranks: BTreeSet<JobId>,
     pub running: bool,
     pub shown: bool,
     pub saved: bool,
@@ -220,6 +222,14 @@ impl Entry {
         self.cancel && self.task().is_some() && matches!(self.verdict(), Some(Verdict::Refused(..)))
     }
 
+    /// Whether its user cancelled it, and the worker has not been seen to spend its key.
+    pub(super) fn is_cancelled_in_vain(&self) -> bool {
+        let is_unknown =
+            matches!(self.verdict(), Some(Verdict::Unknown(_))) && self.receipt.is_none();
+        self.is_withdrawn()
+            || self.cancel && self.task().is_some() && (self.is_open() || is_unknown)
+    }
+
     /// Whether saving the statement would add anything.
     pub(super) fn is_news(&self, statement: &Statement, signed: &Held) -> bool {
         self.fit(statement, signed) != Fit::Stale
@@ -282,6 +292,7 @@ impl Entry {
         ];
         facts.extend(flags.into_iter().filter_map(|(set, fact)| set.then_some(fact)));
         facts.extend(self.wanted.wish());
+        facts.extend(self.outranks.iter().copied().map(Fact::Outranks));
         facts.extend(self.guess.as_deref().copied().map(Fact::Guessed));
         facts.extend(self.items.iter().copied().map(Fact::Item));
         facts.extend(self.saved_on.map(|(day, digest)| Fact::SavedOn(day, digest)));

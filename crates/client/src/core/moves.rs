@@ -1,7 +1,8 @@
-//! Stops a keyed job that has been turned to another worker while the first may still run it.
+//! Stops a keyed job that has been turned to another worker while the first may still run it, or whose
+//! key has been cancelled while its command ran.
 
 use super::{Core, Draft, PlanError, key_tag};
-use sealrun_protocol::{Address, JobId, param};
+use sealrun_protocol::{Address, JobId, job::Replaces, param};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -9,7 +10,11 @@ use std::{
 
 /// The workers to which one set of jobs gives each key. A set that names two means both.
 #[derive(Clone, Debug)]
-pub struct Spread(Arc<BTreeMap<String, BTreeSet<Address>>>);
+pub struct Spread {
+    workers: Arc<BTreeMap<String, BTreeSet<Address>>>,
+    /// The cancels of those keys that the home had when the set's command began, if they were noted.
+    cancels: Option<Arc<BTreeSet<JobId>>>,
+}
 
 impl Spread {
     pub fn of<'a>(jobs: impl Iterator<Item = (Address, &'a Option<String>)>) -> Self {
@@ -17,7 +22,7 @@ impl Spread {
         for (worker, key) in jobs {
             key.iter().for_each(|key| _ = workers.entry(key.clone()).or_default().insert(worker));
         }
-        Self(workers.into())
+        Self { workers: workers.into(), cancels: None }
     }
 
     pub fn of_drafts(drafts: &[Draft]) -> Self {
@@ -25,11 +30,30 @@ impl Spread {
     }
 
     fn gives(&self, worker: Address, key: &str) -> bool {
-        self.0.get(key).is_some_and(|workers| workers.contains(&worker))
+        self.workers.get(key).is_some_and(|workers| workers.contains(&worker))
     }
 }
 
 impl Core {
+    /// For a command that begins now, and is to replace no job whose key is cancelled from now on. The
+    /// jobs with each key must be in the book.
+    pub fn note_cancels(&self, spread: Spread) -> Spread {
+        let keys = spread.workers.iter().flat_map(|(key, at)| at.iter().map(move |at| (*at, key)));
+        let cancels = keys.flat_map(|(worker, key)| self.book.key_cancels(worker, key));
+        let cancels = BTreeSet::from_iter(cancels.map(|(job, _)| job));
+        Spread { cancels: Some(cancels.into()), ..spread }
+    }
+
+    /// A cancel of the key that has overtaken this replacement. The worker has answered it, or will, with
+    /// the job that was to be replaced.
+    fn later_cancel(&self, Draft { worker, key, replaces, spread, .. }: &Draft) -> Option<JobId> {
+        let (key, earlier) = key.as_ref().zip(spread.as_ref()?.cancels.as_ref())?;
+        replaces
+            .and_then(Replaces::outcome)
+            .filter(|_| !self.book.has_sent(*worker, key, *replaces))?;
+        self.book.key_cancels(*worker, key).map(|(job, _)| job).find(|job| !earlier.contains(job))
+    }
+
     /// Another set's open job with the draft's key, at a worker whose saved tasks may be out of date.
     pub(super) fn possible_consumer(&self, draft: &Draft, all: &Spread) -> Option<JobId> {
         let (key, spread) = (draft.key.as_ref()?, draft.spread.as_ref().unwrap_or(all));
@@ -48,6 +72,9 @@ impl Core {
         for (index, Draft { worker, action, params, key, again, spread, .. }) in
             drafts.iter().enumerate()
         {
+            if self.later_cancel(&drafts[index]).is_some() {
+                return Err((index, PlanError::Overtaken));
+            }
             let (Some(key), Some(task), false) = (key, action.task(), again) else { continue };
             let is_meant = |other| spread.as_ref().unwrap_or(&all).gives(other, key);
             let mut own = self.book.tagged(key_tag(*worker, key));

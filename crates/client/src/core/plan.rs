@@ -14,7 +14,7 @@ use sealrun_protocol::{
     signed::Signed,
     source::Source,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A job that is not signed yet.
 #[derive(Clone, Debug)]
@@ -84,6 +84,10 @@ pub enum PlanError {
          worker's answer. Say `again` (--again) only if it is to run after all"
     )]
     Cancelling(JobId),
+    #[error(
+        "you cancelled its key after this command began; repeat the command if it is to run after all"
+    )]
+    Overtaken,
     #[error("it repeats an earlier job of the batch; give each a key, or say `again` (--again)")]
     Repeated,
     #[error(
@@ -110,8 +114,8 @@ pub enum PlanError {
     )]
     Taken { worker: String, key: String },
     #[error(
-        "worker {0} has reagents too, and neither it nor its mirrors can say whether it has used this \
-         key. Switch it on, or upgrade it if it is on, and try again. If it is gone \
+        "worker {0} may have reagents too, and neither it nor its mirrors can say whether it has used \
+         this key. Switch it on, or upgrade it if it is on, and try again. If it is gone \
          for good, `sealrun remove {0}`. Say `again` (--again) only if you know that it has not"
     )]
     Unanswered(String),
@@ -156,7 +160,7 @@ impl PlanError {
             Self::NoCard | Self::ClockStepped | Self::Unanswered(_) => "unreachable",
             Self::NotAllowed | Self::Removed(_) => "not_allowed",
             Self::AlreadyOpen(_) => "already_open",
-            Self::Cancelling(_) => "withdrawn",
+            Self::Cancelling(_) | Self::Overtaken => "withdrawn",
             Self::Repeated => "repeated_job",
             Self::KeyTaken(_) => "key_taken",
             Self::Elsewhere { .. }
@@ -227,7 +231,7 @@ impl Core {
         let (reagents, mut outdone, mut spelt_out) =
             (self.reagents(&drafts), Vec::new(), Vec::new());
         let (spread, moves) = (Spread::of_drafts(&drafts), self.check_moves(&drafts));
-        let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeSet::new());
+        let (mut planned_readers, mut insisted) = (BTreeMap::new(), BTreeMap::new());
         let (mut unsaved, mut guesses) = (Vec::new(), Vec::new());
         for (index, draft) in drafts.into_iter().enumerate() {
             let fail = |error| (index, error);
@@ -281,7 +285,9 @@ impl Core {
                 if self.may_answer_wrongly(job, &request) {
                     return Err(fail(PlanError::Cancelling(job)));
                 }
-                insisted.extend((again && self.book.guarded_key(job).is_some()).then_some(job));
+                if again && self.book.guarded_key(job).is_some() {
+                    insisted.insert(job, self.outrank_twins(job, &request));
+                }
                 // An intent outlasts the meaning of a worker's name.
                 if let Some(entry) = self.book.job(job)
                     && entry.worker != request.worker
@@ -328,7 +334,9 @@ impl Core {
                 request.task().and_then(|_| self.book.guess(request.worker, lifetime_ms, now));
             guesses.extend(guess.map(|it| Record::Job(job, it)));
             planned_readers.insert(job, request.readers.clone());
-            insisted.extend((again && keyed && request.task().is_some()).then_some(job));
+            if again && keyed && request.task().is_some() {
+                insisted.insert(job, self.outrank_twins(job, &request));
+            }
             let earlier = planned.insert(name.or(shortest).unwrap_or(work), job);
             spelt_out.extend(shortest.map(|tag| Record::Job(job, Fact::Shortest(tag))));
             // So at most one job of a piece of work waits to be seen, and history can find it.
@@ -354,7 +362,9 @@ impl Core {
         records.append(&mut guesses);
         records.append(&mut spelt_out);
         records.extend(outdone.into_iter().map(|job| Record::Job(job, Fact::Seen)));
-        records.extend(insisted.into_iter().map(|job| Record::Job(job, Fact::Again)));
+        for (job, twins) in insisted {
+            records.extend([Record::Job(job, Fact::Again)].into_iter().chain(twins));
+        }
         records.extend(unsaved.into_iter().map(|job| Record::Job(job, Fact::Unsaved)));
         Ok(Plan { jobs, records })
     }

@@ -139,6 +139,9 @@ pub enum Fact {
     /// Only this machine's clock vouched for its request's deadline.
     #[n(80)]
     Guessed(#[n(0)] super::Guess),
+    /// Its [`Fact::Again`] was said after this twin was cancelled, whatever the clock says.
+    #[n(73)]
+    Outranks(#[n(0)] JobId),
 }
 
 impl Fact {

@@ -77,6 +77,12 @@ impl Book {
         jobs
     }
 
+    /// How often this job's key may have left its worker, for a replacement from here to say that it
+    /// is back. The home knows only where its own move went, and not how many others there were.
+    pub fn moves_to_follow(&self, job: JobId, again: bool) -> u32 {
+        if again { u32::MAX } else { self.job(job).is_some_and(|it| it.has_moved).into() }
+    }
+
     /// Whether a request would only repeat one that has the key on this worker, or may get it.
     pub fn has_sent(&self, worker: Address, key: &str, replaces: Option<Replaces>) -> bool {
         let is_plain = replaces.and_then(Replaces::outcome).is_none();

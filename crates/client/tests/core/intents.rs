@@ -204,3 +204,32 @@ fn again_outranks_only_the_cancels_of_earlier_requests() {
     let later = pair.submit(vec![again]).unwrap()[0];
     assert_eq!(pair.core.objection(later), None);
 }
+
+#[test]
+fn again_outranks_a_cancel_that_it_has_seen_although_the_clock_has_gone_back() {
+    let mut pair = Pair::new(10);
+    pair.busy = true;
+    let twin = pair.submit(vec![keyed(&pair, 0)]).unwrap()[0];
+    pair.run(1);
+    pair.say(twin, Verdict::Refused(Reason::Expired, String::new()));
+    pair.run(1);
+    pair.commit(vec![Record::Job(twin, Fact::Cancel)]);
+    pair.now.wall_ms -= 3_600_000;
+    let later = pair.submit(vec![Draft { again: true, ..keyed(&pair, 0) }]).unwrap()[0];
+    pair.restart_client();
+    assert_eq!(pair.core.objection(later), None);
+}
+
+#[test]
+fn a_cancel_still_stands_if_the_worker_cannot_say_what_became_of_its_request() {
+    let mut pair = Pair::new(10);
+    pair.busy = true;
+    let elsewhere = pair.core.plan(vec![keyed(&pair, 0)], pair.now).unwrap();
+    let twin = pair.submit(vec![keyed(&pair, 0)]).unwrap()[0];
+    pair.run(1);
+    pair.say(twin, Verdict::Unknown(String::new()));
+    pair.run(1);
+    pair.commit(vec![Record::Job(twin, Fact::Cancel)]);
+    pair.commit(elsewhere.records);
+    assert_eq!(pair.core.objection(elsewhere.jobs[0]), Some(Objection::Cancelled(twin)));
+}

@@ -42,8 +42,11 @@ fn a_key_that_was_freed_is_the_workers_to_resolve() {
     assert_eq!(choose(&mut pair, KeyWord::Unanswered), Ok(Some(cancelled)));
     assert_eq!(choose(&mut pair, KeyWord::Unused), Ok(None));
     assert_eq!(choose(&mut pair, KeyWord::Held), Ok(None));
-    let jobs = pair.core.key_jobs(pair.draft(0).worker, "FC1");
-    assert_eq!(jobs.to_cancel("FC1", None).1, None, "a second cancel must reach the worker");
+    let plan = pair.core.plan_key_cancel(pair.draft(0).worker, "FC1");
+    assert!(
+        plan.request.is_some() && plan.answer.is_none(),
+        "a second cancel must reach the worker"
+    );
 
     let ran = submit(&mut pair, 0);
     pair.say(ran, ended(State::Succeeded));
@@ -108,8 +111,8 @@ fn a_users_own_job_comes_before_a_colleagues() {
     for word in [KeyWord::Shared(theirs), KeyWord::Unanswered] {
         assert_eq!(choose(&mut pair, word), Ok(Some(own)));
     }
-    let jobs = pair.core.key_jobs(pair.draft(0).worker, "FC1");
-    assert_eq!(jobs.to_cancel("FC1", None), (vec![own], None));
+    let plan = pair.core.plan_key_cancel(pair.draft(0).worker, "FC1");
+    assert_eq!((plan.jobs, plan.answer), (vec![own], None));
     pair.busy = false;
     pair.core.track(own);
     pair.run(1);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sealrun_client::{Client, Replace, Spec};
-use sealrun_protocol::{Hash, Now, Rng, RowName, codec};
+use sealrun_protocol::{Hash, Now, Rng, RowName, codec, row::Names};
 use sealrun_storage::folder::{Folder, RealFolder};
 
 use super::{Attempt, Failures, Series};
@@ -26,6 +26,18 @@ impl Series {
     pub async fn look_up(client: &Client, mut attempt: Attempt<'_>) -> Result<Self> {
         let home = &*RealFolder::at(client.home().dir());
         Self::gather(client, home, &mut attempt).await?;
+        let found = Self::find(home, &attempt)?;
+        let Some(sheet) = found.former_name else { return Ok(found) };
+        // A job that was made for the home's own version of the sheet is no other plate's.
+        let rows = attempt.pasts.iter().filter(|(_, past)| past.own.is_none());
+        let rows = rows.filter_map(|(&row, _)| {
+            Some((row, attempt.jobs[row].address, Names { sheet, ..attempt.names[row]? }))
+        });
+        for (row, past) in client.ask_about_rows(Vec::from_iter(rows).into_iter()).await {
+            if past.own == Some(past.newest) && past.newest == attempt.pasts[&row].newest {
+                attempt.pasts.insert(row, past);
+            }
+        }
         Self::find(home, &attempt)
     }
 

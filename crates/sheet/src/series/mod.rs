@@ -72,8 +72,12 @@ pub struct Series {
     pub rows: Vec<Option<Row>>,
     /// How many of those rows have been run before.
     pub kept: usize,
-    /// After [`Series::find`], the workers' jobs for rows that have no intent, by the row's index.
+    /// After [`Series::find`], the rows' jobs that only their workers have named, by the row's index.
     pub foreign: HashMap<usize, JobId>,
+    /// And those that may be another sheet's, unless the user has said [`Rerun::Resume`].
+    pub doubted: HashMap<usize, JobId>,
+    /// What the workers know the run by that the sheet continues, if it has been edited since.
+    former_name: Option<RowName>,
     /// The jobs in whose place rows get new ones, by the row's index.
     pub retried: HashMap<usize, JobId>,
     /// For [`sealrun_client::Spec::sheet`]. Replacements are often meant for a mended task.
@@ -290,11 +294,20 @@ impl Series {
         standings.outdated().for_each(|row| kept[row] = None);
         let told = |(row, ran): (usize, &Option<&Ran>)| standings.told(row, (*ran)?, attempt);
         let pasts = attempt.pasts.iter().filter(|(row, _)| kept[**row].is_none());
+        let mut foreign =
+            HashMap::from_iter(pasts.filter_map(|(row, past)| Some((*row, past.own?))));
+        let mut doubted = standings.inherited(attempt, &earlier);
+        if attempt.rerun == Rerun::Resume {
+            foreign.extend(doubted.drain());
+        }
+        let former_name = choice::continued(&earlier).and_then(|it| it.run.sheet);
         Ok(Self {
             intents: kept.iter().map(|ran| Some((*ran)?.intent)).collect(),
             rows: kept.iter().enumerate().map(told).collect(),
             kept: kept.iter().flatten().count(),
-            foreign: pasts.filter_map(|(row, past)| Some((*row, past.own?))).collect(),
+            foreign,
+            doubted,
+            former_name: former_name.filter(|it| Some(*it) != attempt.sheet()),
             ..Self::default()
         })
     }

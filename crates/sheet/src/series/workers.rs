@@ -145,6 +145,18 @@ impl Standings {
         }
     }
 
+    /// The foreign jobs that rows may have kept from another version of this sheet. A worker knows
+    /// those only under that version's name.
+    pub fn inherited(&self, attempt: &Attempt, earlier: &[Overlap]) -> HashMap<usize, JobId> {
+        let sheet = attempt.sheet();
+        let is_recorded = earlier.iter().any(|it| it.run.sheet == sheet);
+        let job = |(row, it): (usize, &Standing)| {
+            let past = it.past.filter(|past| past.own.is_none() && it.is_newest_foreign)?;
+            (it.last.is_none() || !is_recorded).then_some((row, past.newest))
+        };
+        self.0.iter().enumerate().filter_map(job).collect()
+    }
+
     /// Sheets that are joined each bring their own blank, which then has another number. So this fails
     /// if one of several identical rows would run, while their work has a job that the home cannot place.
     pub fn check_replicates(

@@ -93,7 +93,11 @@ mod scripted {
         story::{DAY, HOUR, sets::begin},
         world::Who,
     };
-    use sealrun_client::core::{Entry, Handed, Objection};
+    use sealrun_client::{
+        Reach,
+        core::{Entry, Handed, Objection, Spread},
+        store::Target,
+    };
     use sealrun_protocol::{
         Hash,
         job::{State, Verdict},
@@ -230,8 +234,89 @@ mod scripted {
         assert_eq!(story.answer_to(draft.clone())?, None);
         story.world.query(1, ClientMessage::Tasks);
         story.world.run_for(WHILE)?;
-        story.world.transact(1, |it| it.cancel_key(draft.worker, "FC1".into(), None));
+        story.world.transact(1, |it| it.cancel_key(draft.worker, "FC1".into()));
         assert!(matches!(story.answer_to(draft)?, Some(Verdict::Ended(_))));
+        Ok(())
+    }
+
+    /// The first home still has the old job as open. The replacement is queued, or waits on the mirrors.
+    #[test]
+    fn a_cancel_by_key_stops_a_replacement_that_its_home_has_not_heard_of() -> Told {
+        for (is_set, is_off) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut story = begin(Dice::new(1))?;
+            story.world.command(0, Command::Pause { task: None });
+            let draft = story.keyed("reagent");
+            let (worker, first) = (draft.worker, story.world.submit(0, vec![draft])[0]);
+            story.world.query(1, ClientMessage::Tasks);
+            story.world.run_for(WHILE)?;
+            story.world.switch_off(Who::Client(0));
+            story.world.transact(1, |it| it.cancel_key(worker, "FC1".into()));
+            story.world.run_for(WHILE)?;
+            if is_off {
+                story.world.switch_off(Who::Copy(0));
+            }
+            let draft = Draft { leave: is_off, ..story.replacement(first, None) };
+            let heir = story.world.submit(1, vec![draft])[0];
+            story.world.run_for(4 * WHILE)?;
+            story.world.switch_off(Who::Client(1));
+            let cancel = story.world.command_beside(0, |it| match is_set {
+                true => it.cancel_set(vec![Target::Key(worker, "FC1".into())], Reach::Running),
+                false => it.cancel_key(worker, "FC1".into()).map(|job| vec![job]),
+            });
+            let cancel = cancel.expect("it has a card")[0];
+            let shown = story.world.command_beside(0, |it| it.list(usize::MAX)).expect("it reads");
+            let shown = shown.iter().filter(|it| it.key.is_some()).map(|it| it.job);
+            assert_eq!(Vec::from_iter(shown), [first]);
+            story.world.switch_on(Who::Client(0));
+            story.world.run_for(4 * WHILE)?;
+            story.world.switch_on(Who::Copy(0));
+            story.world.run_for(4 * WHILE)?;
+            story.world.end_a_pause(0);
+            story.world.run_for(4 * WHILE)?;
+            assert_eq!(story.world.checker.outcome(heir).map(|it| it.started), Some(Some(false)));
+            assert!(!story.own_entry(cancel).is_open());
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_command_replaces_no_job_whose_key_was_cancelled_after_it_began() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("marathon");
+        let (worker, first) = (draft.worker, story.cancel_in_its_run(draft)?);
+        let draft = story.replacement(first, None);
+        let begin_command = |story: &mut Story| {
+            let spread = Spread::of_drafts(std::slice::from_ref(&draft));
+            let spread = story.world.transact(0, |it| {
+                it.recall_key(worker, "FC1")?;
+                Ok(it.state().core.note_cancels(spread))
+            });
+            Draft { spread, ..draft.clone() }
+        };
+        let earlier = begin_command(&mut story);
+        story.world.transact(0, |it| it.cancel_key(worker, "FC1".into()));
+        story.calm()?;
+        let later = begin_command(&mut story);
+        let mut plan = |draft| story.world.transact(0, |it| Ok(it.plan(vec![draft]).is_ok()));
+        assert_eq!([plan(earlier), plan(later)], [Some(false), Some(true)]);
+        Ok(())
+    }
+
+    #[test]
+    fn a_cancel_by_key_that_has_lost_its_reach_spares_a_running_job() -> Told {
+        let mut story = begin(Dice::new(1))?;
+        let draft = story.keyed("marathon");
+        let cancel =
+            Draft { key: draft.key.clone(), ..Draft::new(draft.worker, Action::CancelKey) };
+        let job = story.world.submit(0, vec![draft])[0];
+        story.world.run_for(WHILE)?;
+        story.world.transact(0, |it| {
+            let mut plan = it.plan(vec![cancel])?;
+            plan.records.truncate(1);
+            it.commit(plan.records).map(|()| it.state().core.track(plan.jobs[0]))
+        });
+        story.world.run_for(WHILE)?;
+        assert!(story.world.checker.has_run(job) && story.world.checker.outcome(job).is_none());
         Ok(())
     }
 

@@ -129,7 +129,7 @@ impl Story {
         self.world.run_for(time)?;
         let targets = match round.client {
             0 => jobs.iter().copied().map(Target::Job).collect(),
-            _ => keys.into_iter().map(|key| Target::Key(worker, key, None)).collect(),
+            _ => keys.into_iter().map(|key| Target::Key(worker, key)).collect(),
         };
         Ok((jobs, targets))
     }

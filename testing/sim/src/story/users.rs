@@ -88,7 +88,7 @@ impl Story {
             }
             (22, _) => {
                 let (worker, key) = (self.world.worker.address(), self.key());
-                let _ = self.world.run_command(client, |it| it.cancel_key(worker, key, None));
+                let _ = self.world.run_command(client, |it| it.cancel_key(worker, key));
             }
             (11, _) => {
                 let newest = self.world.clients[client].requests.iter().rev().take(6);

@@ -22,16 +22,21 @@ pub async fn run(
         rows[*at].key.is_some() || series.intents[*at].is_some() || series.foreign.contains_key(at)
     };
     let (known, unknown): (Vec<_>, Vec<_>) = (0..rows.len()).partition(is_known);
-    let spec = |&at: &usize| {
+    // The home's job of a row may be open beside the one that its worker has named.
+    let both =
+        series.foreign.keys().filter(|at| series.intents[**at].is_some()).map(|&at| (at, None));
+    let named = known.iter().map(|&at| (at, series.foreign.get(&at).copied()));
+    let targets = Vec::from_iter(named.chain(both));
+    let spec = |&(at, job): &(usize, _)| {
         let spec = Spec { contents: works[at].map(|it| it.contents[0]), ..args.spec(&rows[at]) };
-        (series.mark(at, spec), series.foreign.get(&at).copied())
+        (series.mark(at, spec), job)
     };
     let ids = client
-        .cancel_specs(known.iter().map(spec).collect(), sets::reach(args.queued, args.abandon))
+        .cancel_specs(targets.iter().map(spec).collect(), sets::reach(args.queued, args.abandon))
         .await;
     let ids = ids.map_err(|error| match error {
         Error::Spec { index, source } => {
-            anyhow!(*source).context(format!("row {}", rows[known[index]].row))
+            anyhow!(*source).context(format!("row {}", rows[targets[index].0].row))
         }
         error => error.into(),
     });
@@ -45,6 +50,16 @@ pub async fn run(
         output::json(&line)?;
     }
     let code = sets::summarise(&jobs);
+    if let Some((&first, job)) = series.doubted.iter().min() {
+        output::note(format_args!(
+            "row {} has had job {job:.12} in another sheet or another version of this one, which this \
+             home has no record of. That job is not cancelled ({} in all), and may yet start. If it is \
+             this sheet's, repeat the command with --resume",
+            rows[first].row,
+            series.doubted.len()
+        ));
+        return Ok(JobState::Pending.exit_code().into());
+    }
     let Some(&first) = unknown.first() else { return Ok(code) };
     output::note(format_args!(
         "this home has never run row {}, which has no key, and its worker has named no job for it. So \

@@ -3,31 +3,19 @@
 use super::Transaction;
 use crate::{
     Error, Result,
-    core::{Draft, Entry, Fact, Record},
+    core::{CancelPlan, Draft, Entry, Fact, Record},
 };
-use sealrun_protocol::{
-    Address, JobId,
-    cancel_set::Reach,
-    job::{Action, Verdict},
-    limits::MAX_LIFETIME_MS,
-};
+use sealrun_protocol::{Address, JobId, cancel_set::Reach, job::Verdict, limits::MAX_LIFETIME_MS};
 
 /// One thing that a set of cancels names.
 pub enum Target {
     Job(JobId),
     /// One that this worker has named for a row, and that the home may lack.
     Found(Address, JobId),
-    /// With the user's job that the worker has just named for it.
-    Key(Address, String, Option<JobId>),
+    Key(Address, String),
     /// A row with an intent, or one with a key before it is [narrowed](Transaction::narrow). If it has
     /// no job yet, it gets a cancelled one, since another process may be about to send it.
     Row(Box<Draft>),
-}
-
-/// What answers for a target.
-enum Answer {
-    Job(JobId),
-    New(Box<Draft>),
 }
 
 impl Transaction<'_> {
@@ -37,29 +25,18 @@ impl Transaction<'_> {
         self.cancel_alone(Target::Job(job))
     }
 
-    /// `spent_by` is the user's job that the worker has just named for the key.
-    pub fn cancel_key(
-        &mut self,
-        worker: Address,
-        key: String,
-        spent_by: Option<JobId>,
-    ) -> Result<JobId> {
-        self.cancel_alone(Target::Key(worker, key, spent_by))
+    pub fn cancel_key(&mut self, worker: Address, key: String) -> Result<JobId> {
+        self.cancel_alone(Target::Key(worker, key))
     }
 
     /// Returns the job that answers for each target.
     pub fn cancel_set(&mut self, targets: Vec<Target>, reach: Reach) -> Result<Vec<JobId>> {
         let (mut members, mut answers, mut drafts) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
-            let (jobs, answer) = self.open_jobs_of(target)?;
+            let CancelPlan { jobs, request, answer } = self.open_jobs_of(target)?;
             members.extend(jobs);
-            match answer {
-                Answer::Job(job) => answers.push(Some(job)),
-                Answer::New(draft) => {
-                    answers.push(None);
-                    drafts.push(*draft);
-                }
-            }
+            answers.push((answer, drafts.len()));
+            drafts.extend(request);
         }
         let plan = self.plan(drafts).map_err(Error::without_index)?;
         let cancel = |job| Record::Job(job, Fact::CancelInSet(reach));
@@ -73,8 +50,10 @@ impl Transaction<'_> {
         records.extend(members.iter().rev().copied().map(cancel));
         self.commit(records)?;
         self.send_cancels(members.into_iter().chain(plan.jobs.iter().copied()));
-        let mut new = plan.jobs.into_iter();
-        Ok(answers.into_iter().filter_map(|job| job.or_else(|| new.next())).collect())
+        Ok(answers
+            .into_iter()
+            .map(|(job, draft)| job.unwrap_or_else(|| plan.jobs[draft]))
+            .collect())
     }
 
     pub fn worker_of(&mut self, target: &Target) -> Result<Address> {
@@ -89,10 +68,10 @@ impl Transaction<'_> {
         }
     }
 
-    /// What the home knows of a target, and whether the worker should be asked which job has its key.
+    /// What the home knows of a target, and whether its key may be a colleague's.
     pub fn narrow(&mut self, target: Target) -> Result<(Target, bool)> {
         let (worker, key) = match &target {
-            Target::Key(worker, key, _) => (*worker, key.clone()),
+            Target::Key(worker, key) => (*worker, key.clone()),
             Target::Row(draft) if let Some(key) = &draft.key => {
                 match self.conflict_of(draft, key)? {
                     // A mistyped key must not stop the job that it has met.
@@ -103,10 +82,8 @@ impl Transaction<'_> {
             _ => return Ok((target, false)),
         };
         self.recall_key(worker, &key)?;
-        let state = self.state();
-        let jobs = state.core.key_jobs(worker, &key);
-        let is_in_doubt = jobs.was_spent() && jobs.to_cancel(&key, None).1.is_none();
-        Ok((Target::Key(worker, key, None), is_in_doubt))
+        let is_shared = self.state().core.key_jobs(worker, &key).is_only_shared();
+        Ok((Target::Key(worker, key), is_shared))
     }
 
     /// This home's request for the draft's work, if its key turned out to be another job's.
@@ -123,15 +100,12 @@ impl Transaction<'_> {
     }
 
     fn cancel_alone(&mut self, target: Target) -> Result<JobId> {
-        let (jobs, answer) = self.open_jobs_of(target)?;
+        let CancelPlan { jobs, request, answer } = self.open_jobs_of(target)?;
         self.commit(jobs.iter().map(|&job| Record::Job(job, Fact::Cancel)).collect())?;
         self.send_cancels(jobs);
-        match answer {
-            Answer::Job(job) => Ok(job),
-            Answer::New(draft) => {
-                self.save(vec![*draft]).map(|jobs| jobs[0]).map_err(Error::without_index)
-            }
-        }
+        let new =
+            request.map(|it| self.save(vec![it]).map_err(Error::without_index)).transpose()?;
+        Ok(answer.or(new.map(|jobs| jobs[0])).expect("a job answers, or else a new request"))
     }
 
     fn send_cancels(&mut self, jobs: impl IntoIterator<Item = JobId>) {
@@ -143,18 +117,15 @@ impl Transaction<'_> {
         state.wake();
     }
 
-    fn open_jobs_of(&mut self, target: Target) -> Result<(Vec<JobId>, Answer)> {
-        // A new request must outlast any that was left before it.
-        let new = |draft| Answer::New(Draft { lifetime_ms: Some(MAX_LIFETIME_MS), ..draft }.into());
-        let (mut jobs, answer) = match target {
+    fn open_jobs_of(&mut self, target: Target) -> Result<CancelPlan> {
+        let mut cancel = match target {
             Target::Job(job) => {
                 self.recall(job)?;
                 let keyed = |it: &Entry| Some((it.worker, it.key.clone()?));
                 let keyed = self.state().core.book().job(job).and_then(keyed);
                 keyed.into_iter().try_for_each(|(worker, key)| self.recall_key(worker, &key))?;
                 let jobs = self.state().core.book().with_twins(job);
-                let answering = jobs.last().copied().unwrap_or(job);
-                (jobs, Answer::Job(answering))
+                CancelPlan { answer: jobs.last().copied().or(Some(job)), jobs, request: None }
             }
             Target::Found(worker, job) => {
                 match self.recall(job) {
@@ -163,18 +134,11 @@ impl Transaction<'_> {
                     }
                     recalled => recalled?,
                 }
-                (vec![job], Answer::Job(job))
+                CancelPlan { jobs: vec![job], request: None, answer: Some(job) }
             }
-            Target::Key(worker, key, spent_by) => {
+            Target::Key(worker, key) => {
                 self.recall_key(worker, &key)?;
-                spent_by.into_iter().try_for_each(|job| self.recall(job))?;
-                let (known, holder) =
-                    self.state().core.key_jobs(worker, &key).to_cancel(&key, spent_by);
-                // A pending request from here may yet lose the key to another, so name the key itself.
-                // An earlier cancel that is over says nothing of a key that may have been freed since.
-                let draft =
-                    Draft { key: Some(key), again: true, ..Draft::new(worker, Action::CancelKey) };
-                (known, holder.map_or_else(|| new(draft), Answer::Job))
+                self.state().core.plan_key_cancel(worker, &key)
             }
             Target::Row(draft) => {
                 draft.tags().try_for_each(|tag| self.recall_tagged(tag))?;
@@ -182,11 +146,13 @@ impl Transaction<'_> {
                 let tagged = draft.tags().flat_map(|tag| state.core.book().tagged(tag));
                 let jobs =
                     Vec::from_iter(tagged.filter(|it| !it.1.is_turned_away()).map(|it| it.0));
-                let answer = jobs.first().copied().map_or_else(|| new(*draft), Answer::Job);
-                (jobs, answer)
+                let answer = jobs.first().copied();
+                CancelPlan { jobs, request: answer.is_none().then(|| (*draft).clone()), answer }
             }
         };
-        jobs.retain(|job| self.state().core.book().is_open(*job));
-        Ok((jobs, answer))
+        cancel.jobs.retain(|job| self.state().core.book().is_open(*job));
+        // A new request must outlast any that was left before it.
+        cancel.request.iter_mut().for_each(|it| it.lifetime_ms = Some(MAX_LIFETIME_MS));
+        Ok(cancel)
     }
 }

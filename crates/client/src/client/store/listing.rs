@@ -3,7 +3,7 @@
 use super::Transaction;
 use crate::{
     Error, Job, Result,
-    core::{Book, Record},
+    core::{Book, Entry, Record},
     outbox::History,
 };
 use sealrun_protocol::{Hash, JobId};
@@ -36,8 +36,9 @@ impl Transaction<'_> {
         let mut jobs: Vec<_> =
             listed(state.core.book()).filter_map(|job| state.view_at(job, now_ms)).collect();
         let workers = state.core.book().worker_records();
-        // History may have one of these as it was before its answer.
-        let aliases = state.core.book().jobs().into_iter().filter(|(_, it)| it.alias().is_some());
+        // History may have one of these as it was before its answer, or without the job that it cancels.
+        let is_alias = |it: &Entry| it.alias().or_else(|| state.core.book().aim_of(it)).is_some();
+        let aliases = state.core.book().jobs().into_iter().filter(|(_, it)| is_alias(it));
         let aliases = Vec::from_iter(aliases.map(|(job, _)| job));
         drop(state);
         let mut seen = HashSet::new();

@@ -95,7 +95,8 @@ impl World {
         let is_missing = |&job: &JobId| {
             let first =
                 book.answering(job).filter(|_| book.job(job).is_some_and(|it| !it.replaced));
-            first.is_some_and(|(first, _)| !views.contains_key(&first) && !views.contains_key(&job))
+            let first = first.map(|(first, entry)| book.aim_of(entry).unwrap_or(first));
+            first.is_some_and(|first| !views.contains_key(&first) && !views.contains_key(&job))
         };
         let lost = requests.iter().map(Request::id).find(is_missing);
         if let Some(job) = lost.or(listed.iter().find(|it| !self.is_true(it)).map(|it| it.job)) {

@@ -1,0 +1,55 @@
+//! A cancel by key travels by key.
+//!
+//! Only the worker knows which job has a key now, since another machine may have replaced the one that
+//! this home has. So each such cancel is a request of its own, beside those of the home's jobs.
+
+use super::{Book, Core, Draft, Entry};
+use sealrun_protocol::{Address, JobId, job::Action};
+
+/// What it takes to cancel one key, job or row.
+pub struct CancelPlan {
+    /// Those that this home knows. Some may have ended.
+    pub jobs: Vec<JobId>,
+    pub request: Option<Draft>,
+    /// The job that answers for the cancel, unless its request does.
+    pub answer: Option<JobId>,
+}
+
+impl Entry {
+    pub fn is_key_cancel(&self) -> bool {
+        self.made_ms.is_some() && self.request.is_some() && self.task().is_none()
+    }
+}
+
+impl Book {
+    /// The open job that a cancel by key is meant for, while the worker has yet to answer that.
+    pub fn aim_of(&self, cancel: &Entry) -> Option<JobId> {
+        let key = cancel.key.as_ref().filter(|_| cancel.is_key_cancel() && cancel.is_open())?;
+        let jobs = self
+            .keyed(cancel.worker, key)
+            .filter(|(_, it)| it.is_open() && !it.is_key_cancel() && it.cancels.reach().is_some());
+        jobs.max_by_key(|(_, it)| (it.receipt.is_some(), self.age_rank(it))).map(|(job, _)| job)
+    }
+
+    /// Every cancel by this key that the home has made.
+    pub fn key_cancels(&self, worker: Address, key: &str) -> impl Iterator<Item = (JobId, &Entry)> {
+        self.keyed(worker, key).filter(|(_, it)| it.is_key_cancel())
+    }
+}
+
+impl Core {
+    /// The jobs with the key's tags must be in the book.
+    pub fn plan_key_cancel(&self, worker: Address, key: &str) -> CancelPlan {
+        let known = self.key_jobs(worker, key);
+        let card = self.book.worker(worker).and_then(|it| it.card.as_ref());
+        let can_sign = card.is_some_and(|it| it.grant.is_some()) && !self.book.doubts_age(worker);
+        // The request could be answered by the job that is being replaced. And where none can be made,
+        // that must not keep a job from being cancelled.
+        let answer = known.pending_heir().or(known.open_holder(key).filter(|_| !can_sign));
+        // An earlier cancel that is over says nothing of a key that may have been freed since.
+        let draft =
+            Draft { key: Some(key.into()), again: true, ..Draft::new(worker, Action::CancelKey) };
+        let request = (can_sign || answer.is_none()).then_some(draft);
+        CancelPlan { jobs: known.to_cancel(key), request, answer }
+    }
+}
