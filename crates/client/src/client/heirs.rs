@@ -1,14 +1,18 @@
 //! Keeps what the home has saved of a key from standing for what has become of that key since.
 
 use super::{Client, Spec, cancels::LOOKUPS_AT_ONCE};
-use crate::{Error, Job, Result, core::Spread};
+use crate::{Error, Job, JobState, Result, core::Spread};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{Address, JobId, key_move::Standing, message::WorkerMessage};
 
 impl Client {
-    /// As [`Client::views`], but asks the workers about each job of which "it never will" may be said.
+    /// As [`Client::views`], after a cancel. It asks the workers about each job that was spared, and each
+    /// of which "it never will" may be said.
     pub async fn confirmed_views(&self, ids: &[JobId]) -> Result<Vec<Job>> {
-        let confirm = |job: Job| async {
+        let confirm = |mut job: Job| async {
+            if job.state == JobState::Running && !job.cancel_requested {
+                job = Box::pin(self.catch_up(job.request)).await?;
+            }
             if job.frees_key() { self.confirm_key(job).await } else { Ok(job) }
         };
         stream::iter(self.views(ids).await?)
