@@ -13,6 +13,7 @@ import time
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
+from dataclasses import fields
 from itertools import count, islice
 from pathlib import Path
 from threading import Lock, Thread
@@ -22,7 +23,7 @@ from . import _native, _operations
 from ._blocking import _result
 from ._errors import Error, JobError, translated
 from ._operations import BaseClient, Folder
-from ._types import Job, Priority, Spec, parse_job
+from ._types import Job, Priority, Spec, State, parse_job
 from ._values import as_file, has_files, restored
 
 # Work for the executor's thread. It is resumed once the call that it yields has finished.
@@ -31,6 +32,10 @@ _Steps = Generator[_native.Call, None, None]
 _NEWS = 0
 # With more in one save, the first jobs would wait for the last ones' inputs.
 _MOST_AT_ONCE = 500
+# Each holds files open, and more would only make the first values late.
+_DOWNLOADS_AT_ONCE = 8
+# Of a standard error that is too long for its job.
+_TAIL_LINES, _TAIL_BYTES = 500, 64 * 1024
 
 
 class Future(concurrent.futures.Future[Any]):
@@ -39,11 +44,13 @@ class Future(concurrent.futures.Future[Any]):
     request: str | None = None
     """Its ID, once it is saved."""
     job: Job | None = None
-    """Set once it has ended."""
+    """Set once the future is done. That of a call which was never saved has an empty ID."""
 
     def __init__(self, executor: Executor, spec: Any, inputs: dict[str, Path]) -> None:
         super().__init__()
         self._executor, self._spec, self._inputs = executor, spec, inputs
+        # It is to be cancelled unless it has started.
+        self._is_dropped = False
 
     def cancel(self) -> bool:
         """Cancels the job, which may have started or even finished.
@@ -76,11 +83,14 @@ class Executor(concurrent.futures.Executor):
         # Other threads add to these.
         self._unsent: deque[Future] = deque()
         self._cancelled: deque[Future] = deque()
+        self._dropped: deque[Future] = deque()
         self._open: set[Future] = set()
         self._texts: dict[str, set[str]] | None = None
         # Only the executor's thread uses these.
         self._waiting: dict[int, _Steps] = {}
         self._is_saving = False
+        self._downloads: deque[_Steps] = deque()
+        self._downloading = 0
         self._thread = Thread(target=self._serve, name="sealrun-executor", daemon=True)
         self._thread.start()
         atexit.register(self.shutdown)
@@ -143,12 +153,17 @@ class Executor(concurrent.futures.Executor):
         return values()
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """With `wait`, it returns once every job has ended, the cancelled ones too."""
+        """With `wait`, it returns once every job has ended, the cancelled ones too.
+
+        `cancel_futures` spares the jobs that have started. The others' futures become cancelled
+        once the worker has said which those are.
+        """
         with self._lock:
             self._is_shut_down = True
             unwanted = list(self._open) if cancel_futures else []
         for future in unwanted:
-            future.cancel()
+            future._is_dropped = True
+        self._dropped.extend(unwanted)
         self._completions.add(_NEWS)
         if wait:
             # After Ctrl-C, the program must be able to leave its jobs.
@@ -164,8 +179,11 @@ class Executor(concurrent.futures.Executor):
             for token in self._completions.take():
                 if token != _NEWS:
                     self._resume(self._waiting.pop(token))
-            if self._cancelled:
-                self._resume(self._cancel(_take(self._cancelled, len(self._cancelled))))
+            for unwanted, queued in ((self._cancelled, False), (self._dropped, True)):
+                if unwanted:
+                    self._resume(self._cancel(_take(unwanted, len(unwanted)), queued))
+            while self._downloads and self._downloading < _DOWNLOADS_AT_ONCE:
+                self._resume(self._download(self._downloads.popleft()))
             while self._unsent and not self._is_saving:
                 self._resume(self._send(_take(self._unsent, _MOST_AT_ONCE)))
         self._client.close()
@@ -217,19 +235,23 @@ class Executor(concurrent.futures.Executor):
             return
         for future, answer in zip(futures, answers, strict=True):
             if "Err" in answer:
-                self._end(future, error=_refusal(*answer["Err"]))
+                self._end_unsaved(future, _refusal(*answer["Err"]))
                 continue
             future.request = answer["Ok"]
             if future.cancelled():
                 self._tell(self._cancelled, future)
+            elif future._is_dropped:
+                self._tell(self._dropped, future)
 
     def _is_wanted(self, future: Future) -> bool:
         """Ends one that is not."""
-        if future.cancelled():
-            self._end(future)
+        if future.cancelled() or future._is_dropped:
+            self._end_unsaved(future)
         # The task would get the name of a temporary file.
         elif texts := (self._texts or {}).get(future._spec[0][1], set()) & future._inputs.keys():
-            self._end(future, error=TypeError(f"parameter {min(texts)!r} takes no bytes or array"))
+            self._end_unsaved(
+                future, TypeError(f"parameter {min(texts)!r} takes no bytes or array")
+            )
         return future in self._open
 
     def _follow(self, futures: dict[str, Future]) -> _Steps:
@@ -242,13 +264,24 @@ class Executor(concurrent.futures.Executor):
                         raise Error("the executor has lost track of the job, which may still run")
                     for item in items:
                         job = parse_job(json.loads(item))
-                        self._resume(self._deliver(futures.pop(job.request), job))
+                        steps = self._deliver(futures.pop(job.request), job)
+                        if has_files(job.value) or _lacks_traceback(job):
+                            self._downloads.append(steps)
+                        else:
+                            self._resume(steps)
         except Exception as error:
             for future in futures.values():
                 self._end(future, error=error)
 
+    def _download(self, steps: _Steps) -> _Steps:
+        self._downloading += 1
+        yield from steps
+        self._downloading -= 1
+
     def _deliver(self, future: Future, job: Job) -> _Steps:
         future.job = job
+        if future._is_dropped and job.state == "cancelled" and job.started is False:
+            concurrent.futures.Future.cancel(future)
         try:
             with translated():
                 value = _operations._handed_over(self._client, job).check().value
@@ -259,29 +292,67 @@ class Executor(concurrent.futures.Executor):
                         call.result()
                         value = restored(value, Path(folder))
         except Exception as error:
-            if isinstance(error, JobError) and job.stderr:
-                error.__cause__ = RemoteTraceback(f"\n{job.stderr}")
+            stderr = job.stderr
+            if _lacks_traceback(job) and not future.cancelled():
+                stderr = yield from self._tail_of_stderr(job)
+            if isinstance(error, JobError) and stderr:
+                error.__cause__ = RemoteTraceback(f"\n{stderr}")
             self._end(future, error=error)
         else:
             self._end(future, value)
 
-    def _cancel(self, futures: list[Future]) -> _Steps:
+    def _tail_of_stderr(self, job: Job) -> Generator[_native.Call, None, str]:
+        tail = b""
+        # The job's failure is the error, with or without its cause.
+        with suppress(Error, OSError), translated():
+            feed = self._client._native.logs(job.request, False, _TAIL_LINES)
+            while True:
+                yield (call := feed.next())
+                if not (chunks := call.result()):
+                    break
+                tail += b"".join(data for stream, data in chunks if stream == "stderr")
+                tail = tail[-_TAIL_BYTES:]
+        return tail.decode(errors="replace")
+
+    def _cancel(self, futures: list[Future], queued: bool) -> _Steps:
         ids = {future.request for future in futures if future.request and future in self._open}
         if not ids:
             return
         try:
             with translated():
                 yield (
-                    call := self._client._native.cancel_many(list(ids), False, False, False, None)
+                    call := self._client._native.cancel_many(list(ids), queued, False, False, None)
                 )
                 call.result()
         except Error as error:
             # Their futures still wait for the jobs' true ends.
             print(f"sealrun: cannot cancel {len(ids)} jobs: {error}", file=sys.stderr)
 
+    def _end_unsaved(self, future: Future, error: Exception | None = None) -> None:
+        """For a call that surely has no request. With no error, it is cancelled."""
+        future.job = self._stand_in(future, "refused" if error else "cancelled", started=False)
+        if not error:
+            concurrent.futures.Future.cancel(future)
+        self._end(future, error=error)
+
+    def _stand_in(self, future: Future, state: State, started: bool | None) -> Job:
+        """What is known of a call of which its worker has said nothing."""
+        empty = {
+            "bool": False,
+            "str": "",
+            "dict[str, str]": {},
+            "list[str]": [],
+            "list[Source]": [],
+        }
+        known: dict[str, Any] = {field.name: empty.get(str(field.type)) for field in fields(Job)}
+        known |= {"job": future.request or "", "request": future.request or ""}
+        known |= {"state": state, "started": started, "worker": self._worker}
+        return Job(**known)
+
     def _end(self, future: Future, value: Any = None, error: Exception | None = None) -> None:
         if future not in self._open:
             return
+        future.job = future.job or self._stand_in(future, "pending", started=None)
         for path in future._inputs.values():
             with suppress(OSError):
                 path.unlink()
@@ -290,6 +361,10 @@ class Executor(concurrent.futures.Executor):
             future.set_exception(error) if error else future.set_result(value)
         with self._lock:
             self._open.remove(future)
+
+
+def _lacks_traceback(job: Job) -> bool:
+    return job.state != "succeeded" and job.stderr is None and job.result_bytes is not None
 
 
 def _may_be_path(value: object) -> bool:

@@ -153,7 +153,9 @@ class Job:
         """
         is_for_all = self.key is None or self.key_scope == "worker"
         has_outcome = self.outcome_digest is not None and not self.contradiction
-        is_final = has_outcome and not (self.other_worker or self.replaced_by or self.may_be_replaced)
+        is_final = has_outcome and not (
+            self.other_worker or self.replaced_by or self.may_be_replaced
+        )
         return is_final and self.started is False and is_for_all
 
     def url(self, path: str) -> str:
