@@ -26,7 +26,6 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 - A member may end a keyed child just before it finds a gap that is not grave. If the pool first asks after the owner's word, the job moves.
 - A left `--queued` cancel that is parked for a coordinator loses its reach. That seems harmless, since it is parked only while no job here has its key, and is tried again before any such job starts.
 - A crash between the two renames of the spool's `set_aside` can lose a claimed segment, which a repeat mends.
-- A process that stays open can send a request after its caller was told `withdrawn`, once that cancel no longer stands. If the cancelled twin is `unknown`, that may be wrong.
 - `--replace` is not refused under a coordinator of 0.5.0, which records no replacement.
 
 ## Not checked
