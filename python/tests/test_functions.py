@@ -4,10 +4,13 @@ import concurrent.futures
 import gzip
 import json
 import os
+import random
+import re
 import signal
 import subprocess
 import sys
 import time
+import tomllib
 from itertools import count
 from pathlib import Path
 
@@ -21,7 +24,6 @@ import atexit, ctypes, gzip, os, random, subprocess, sys, tempfile, threading, t
 import numpy
 
 IMPORTER = os.getpid()
-AT_IMPORT = [name for name in os.environ if name in ("SEALRUN_OUT", "SEALRUN_JOB_ID")]
 generators = numpy.random.default_rng(), numpy.random.RandomState(), random.Random()
 generators[1].standard_normal()
 tempfile.gettempdir()
@@ -39,6 +41,8 @@ def typed(n, x, flag, parts, name="unnamed"):
 """
 CODE = 'params.code = { type = "string" }\nparams.data = { type = "file", optional = true }\n'
 NAMES = count()
+MODULES = tomllib.loads(Path(__file__).with_name("modules.toml").read_text())
+LAB_PYTHON = os.environ.get("LAB_PYTHON", sys.executable)
 
 
 @pytest.fixture
@@ -47,13 +51,13 @@ def task(cluster, tmp_path):
     settings = Path(cluster.worker_dir, "worker.toml")
     before = settings.read_text()
 
-    def approve(more="", text=MODULE, function="do", params=CODE):
+    def approve(more="", text=MODULE, function="do", params=CODE, python=sys.executable):
         name = f"module{next(NAMES)}"
         if text is not None:
             (tmp_path / f"{name}.py").write_text(text)
         with settings.open("a") as file:
             file.write(f'[tasks.{name}]\npython = "{name}:{function}"\n{params}{more}\n')
-            file.write(f'interpreter = "{sys.executable}"\nenv.PYTHONPATH = "{tmp_path}"\n')
+            file.write(f'interpreter = "{python}"\nenv.PYTHONPATH = "{tmp_path}"\n')
         cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
         return name
 
@@ -89,11 +93,52 @@ def failure(future):
     return f"{error} {error.job.stderr}"
 
 
-def test_jobs_share_an_import_and_nothing_else(task, executor):
+@pytest.mark.parametrize("case", MODULES.values(), ids=MODULES)
+def test_a_job_gives_what_plain_python_gives(task, executor, client, tmp_path, case):
+    if subprocess.run([LAB_PYTHON, "-c", f"import {case.get('needs', 'os')}"]).returncode:
+        pytest.skip(f"LAB_PYTHON names no interpreter that has {case['needs']}")
+    env = {name: str(tmp_path / name) for name in ("GENOME", "CALIBRATION")}
+    bases = "".join(random.Random(1).choices("ACGT", k=600_000))
+    Path(env["GENOME"]).write_text(f">chr1\n{bases}\n")
+    settings = "".join(f'env.{name} = "{path}"\n' for name, path in env.items())
+    name = task(f'{settings}timeout = "60s"', case["source"], "run", "", LAB_PYTHON)
+    driver, value = tmp_path / "driver.py", tmp_path / "value"
+    driver.write_text(f"import json, {name}\njson.dump({name}.run(), open({str(value)!r}, 'w'))")
+
+    def contents(folder):
+        files = {it.name: it.read_bytes() for it in folder.iterdir() if it.suffix != ".h5"}
+        read = [LAB_PYTHON, "-Wignore", "-c", case.get("read", "")]
+        return files, subprocess.check_output(read, cwd=folder)
+
+    values = []
+    for call in range(4):
+        Path(env["CALIBRATION"]).write_text(f"gain {call}")
+        (out := tmp_path / f"plain{call}").mkdir()
+        own = {"SEALRUN_OUT": out, "PYTHONDONTWRITEBYTECODE": "1"}
+        plain = subprocess.run([LAB_PYTHON, driver], cwd=out, env=env | own, capture_output=True)
+        expected = None if plain.returncode else json.loads(value.read_text())
+        (future := executor.submit(name)).exception(120)
+        job, fetched = future.job, tmp_path / f"job{call}"
+        assert job.exit_code == plain.returncode, (job.note, job.stderr)
+        assert job.state == ("failed" if plain.returncode else "succeeded"), job.note
+        assert job.stdout == plain.stdout.decode()
+        assert job.stderr == re.sub(
+            r'  File ".*driver.py.*\n(    .*\n)*', "", plain.stderr.decode()
+        )
+        assert case.get("draws") or job.value == expected
+        fetched.mkdir()
+        if job.files:
+            client.fetch(job, fetched)
+        assert contents(fetched) == contents(out)
+        values.append(job.value)
+    assert not case.get("draws") or len(set(values)) == len(values)
+
+
+def test_jobs_share_nothing(task, executor):
     code = """
 left.append(1)
 value = dict(
-    importer=IMPORTER, pid=os.getpid(), calls=len(left), at_import=AT_IMPORT,
+    importer=IMPORTER, pid=os.getpid(), calls=len(left),
     job=os.environ["SEALRUN_JOB_ID"], threads=os.environ["OMP_NUM_THREADS"],
     in_place=[os.getcwd(), tempfile.gettempdir()] == [*map(os.getenv, ["SEALRUN_OUT", "TMPDIR"])],
     drawn=[generators[0].random(), generators[1].standard_normal(), generators[2].random(),
@@ -103,26 +148,16 @@ value = dict(
     futures = [executor.submit(name, code=code) for _ in range(200)]
     values = [future.result(60) for future in futures]
     assert [value["job"] for value in values] == [future.job.job for future in futures]
-    assert len({value["importer"] for value in values}) <= 64
+    assert all(value["importer"] == value["pid"] for value in values)
     assert len({value["pid"] for value in values}) == 200
     assert len({number for value in values for number in value["drawn"]}) == 1000
-    same = {"calls": 1, "at_import": [], "threads": "1", "in_place": True}
+    same = {"calls": 1, "threads": "1", "in_place": True}
     assert all(value | same == value for value in values)
 
 
-def test_two_users_never_share_an_import(task, executor, cluster, tmp_path):
-    name, calls = task(), [{"code": "value = IMPORTER"}] * 30
-    cluster.enrol(tmp_path / "other")
-    with sealrun.Executor("lab", home=tmp_path / "other") as other:
-        mine, theirs = executor.map(name, calls), other.map(name, calls)
-        assert not set(mine) & set(theirs)
-
-
-def test_a_job_cannot_read_its_importer_or_the_worker(task, executor, cluster):
-    name = task()
-    for path in ('f"/proc/{IMPORTER}/mem"', repr(f"{cluster.worker_dir}/worker.toml")):
-        said = failure(executor.submit(name, code=f"open({path})"))
-        assert "PermissionError" in said or "FileNotFoundError" in said
+def test_a_job_cannot_read_the_worker(task, executor, cluster):
+    said = failure(executor.submit(task(), code=f"open('{cluster.worker_dir}/worker.toml')"))
+    assert "PermissionError" in said or "FileNotFoundError" in said
 
 
 def test_parameters_arrive_typed(task, executor, tmp_path):
@@ -222,8 +257,6 @@ def test_a_bad_call_fails_alone_and_says_why(task, executor):
         ("", "has no attribute 'do'"),
         ("raise SystemExit(0)", "before the function had returned"),
         ("import time; time.sleep(600)", "timeout"),
-        (MODULE + "threading.Timer(600, print).start()", "left the thread"),
-        (MODULE + "subprocess.Popen(['sleep', '600'])", "left a process"),
     ],
 )
 def test_a_bad_import_says_why(task, executor, text, why):
@@ -257,7 +290,7 @@ logging.warning("held back")"""
     assert "held back" in future.job.stderr
 
 
-def test_numpys_threads_work_in_a_fork(task, executor):
+def test_numpys_threads_work(task, executor):
     name = task(
         'env.OMP_NUM_THREADS = "2"', MODULE + "numpy.ones((600, 600)) @ numpy.ones((600, 600))"
     )
@@ -283,16 +316,6 @@ def test_map_reads_only_so_far_ahead(task, executor):
     assert [next(values) for _ in range(20)] == list(range(20))
     assert next(numbers) == 25
     values.close()
-
-
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_an_idle_importer_ends_and_harms_no_job(task, executor, is_killed):
-    name = task("" if is_killed else 'warm = "1ms"')
-    for _ in range(12):
-        importer = executor.submit(name, code="value = IMPORTER").result(60)
-        if is_killed:
-            os.kill(importer, signal.SIGKILL)
-        until(lambda: has_ended(importer))  # noqa: B023
 
 
 def test_a_changed_module_waits_for_a_reload(task, executor, client, cluster, tmp_path):

@@ -54,10 +54,6 @@ impl Channel {
         self.send_files(&[0], &[file.as_fd()], SendFlags::DONTWAIT)
     }
 
-    pub fn try_send_files(&self, files: &[BorrowedFd]) -> io::Result<()> {
-        self.send_files(&[0], files, SendFlags::DONTWAIT)
-    }
-
     /// Like [`Self::receive`].
     pub fn receive_any<'b>(&self, buffer: &'b mut [u8]) -> Option<Cow<'b, [u8]>> {
         let (message, mut files) = self.receive_files(buffer).ok()?;
@@ -99,7 +95,7 @@ impl Channel {
     }
 
     fn send_files(&self, message: &[u8], files: &[BorrowedFd], flags: SendFlags) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(4))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(files));
         net::sendmsg(self, &[IoSlice::new(message)], &mut control, SendFlags::NOSIGNAL | flags)?;

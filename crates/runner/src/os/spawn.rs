@@ -21,7 +21,7 @@ use crate::verdict::Status;
 
 /// Nine such tasks weigh as much as one thread of a worker. With more, a sweep would all but stop
 /// beside a long job that uses every core.
-pub const YIELDING_NICE: i32 = 10;
+const YIELDING_NICE: i32 = 10;
 /// `pkill sealrun` must miss it, since a shim takes SIGTERM for a shutdown.
 const SHIM_NAME: &CStr = c"job-shim";
 const STACK_BYTES: usize = 16 * 1024;
@@ -185,15 +185,6 @@ impl Process {
     /// Its number may have gone to another process since it was reaped.
     pub(super) fn is(&self, pid: Pid) -> bool {
         !self.reaped && pid == self.pid
-    }
-
-    pub(super) fn pid(&self) -> Option<Pid> {
-        (!self.reaped).then_some(self.pid)
-    }
-
-    /// For one that is known to have called exec, and is reaped elsewhere.
-    pub(super) fn forget(mut self) {
-        self.reaped = true;
     }
 
     fn plan(&self) -> &Plan {

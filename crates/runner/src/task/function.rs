@@ -5,8 +5,6 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use sealrun_protocol::param::name_of;
@@ -16,7 +14,6 @@ use super::param::Param;
 use super::template::{self, Template};
 
 const SCRIPT: &str = include_str!("function.py");
-const DEFAULT_WARM: Duration = Duration::from_secs(300);
 const DEFAULT_INTERPRETER: &str = "python3";
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -24,12 +21,9 @@ pub struct Function {
     /// As `module:function`.
     #[n(0)]
     pub target: String,
-    /// How long its imports stay loaded while idle. With `None`, each job imports them itself.
+    /// Only for the task's digest, which stored jobs and sheets name. It changes nothing else.
     #[n(1)]
-    pub warm: Option<Duration>,
-    /// New for each reading of the settings, so that no import is used past a reload.
-    #[n(2)]
-    pub reading: u64,
+    pub is_warm: bool,
     /// Why its module's file is not covered.
     #[n(3)]
     pub trouble: Option<String>,
@@ -58,7 +52,6 @@ impl Function {
     }
 
     fn new(target: String, written: &mut Definition) -> Result<Self, String> {
-        static READINGS: AtomicU64 = AtomicU64::new(0);
         let (params, consumes) = (&written.params, written.require_key);
         let env = template::env(&written.env, params)?;
         if let Some(name) = env.keys().find(|it| it.starts_with("PYTHON") && env[*it].has_value()) {
@@ -74,16 +67,14 @@ impl Function {
         {
             return Err(format!("a function's parameter cannot have a `-` or a `flag`: {name}"));
         }
-        let warm = match written.warm.take().map(|it| it.0) {
-            Some(text) if text == "false" => None,
+        let is_warm = match written.warm.take().map(|it| it.0) {
+            Some(text) if text == "false" => false,
             Some(_) if consumes => return Err("a task with `require_key` is never `warm`".into()),
-            None if consumes => None,
-            text => super::duration("warm", text.filter(|it| it != "true"))?.or(Some(DEFAULT_WARM)),
+            text => super::duration("warm", text.filter(|it| it != "true")).map(|_| !consumes)?,
         };
-        let (reading, params) = (READINGS.fetch_add(1, Ordering::Relaxed), Vec::new());
         let trouble =
             Some("its module has not been looked for; run `sealrun worker reload`".into());
-        Ok(Self { target, warm, reading, trouble, params, file: None })
+        Ok(Self { target, is_warm, trouble, params: Vec::new(), file: None })
     }
 
     /// Asks the interpreter for the module's file. A built-in module has none.
@@ -133,13 +124,10 @@ impl Function {
         call
     }
 
-    /// The arguments of the process that imports it.
+    /// The arguments of a job's process.
     pub(crate) fn command(&self, interpreter: &str, covered: &[PathBuf]) -> Vec<String> {
-        let mode = if self.warm.is_some() { "serve" } else { "once" };
-        let seconds = self.warm.unwrap_or_default().as_secs_f64().to_string();
         let file = self.file.as_ref().map(|it| it.to_string_lossy()).unwrap_or_default();
-        let own =
-            [interpreter, "-c", SCRIPT, mode, &self.target, &seconds, &file].map(String::from);
+        let own = [interpreter, "-c", SCRIPT, "call", &self.target, &file].map(String::from);
         own.into_iter().chain(covered.iter().map(|it| it.display().to_string())).collect()
     }
 }

@@ -441,7 +441,7 @@ impl TryFrom<Definition> for Task {
             behaviour.extend(codec::encode(&(flags, &written.outputs)));
         }
         if let Some(function) = &function {
-            behaviour.extend(codec::encode(&(&function.target, function.warm.is_some())));
+            behaviour.extend(codec::encode(&(&function.target, function.is_warm)));
         }
         Ok(Self {
             function,
