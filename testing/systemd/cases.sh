@@ -48,12 +48,20 @@ run_out_of_memory() {
   await bash -c '! pgrep -x tail' >/dev/null
 }
 
+start_relay() {
+  cp -n /mnt/sealrun-relay.service $units/
+  id sealrun-relay >/dev/null 2>&1 || useradd --system sealrun-relay
+  mkdir -p /etc/sealrun
+  echo 'RELAY_FLAGS="--listen 127.0.0.1:7000"' >/etc/sealrun/relay.env
+  systemctl start sealrun-relay
+}
+
 set_up() {
   install /mnt/sealrun /usr/local/bin/
   cp /mnt/sealrun-{worker,jobs,slots}@.service $units/
   useradd --system --create-home --home-dir /var/lib/sealrun sealrun
   install -d -m 777 $lab
-  systemd-run --quiet --unit relay sealrun relay --listen 127.0.0.1:7000 --dir /root/relay
+  start_relay
   await bash -c ': 2>/dev/null </dev/tcp/127.0.0.1/7000' 2>/dev/null
   local relay=(--relay ws://127.0.0.1:7000) owner address
   owner=$(sealrun init "${relay[@]}" 2>/dev/null)
@@ -141,6 +149,26 @@ case_jobs_outlive_the_workers_unit_and_are_still_traced() {
   expect survivor succeeded
 }
 
+# As needrestart does after an update of libc. Restarting the jobs' unit waits for its jobs.
+case_every_unit_restarts_under_a_running_job() {
+  trap 'systemctl stop sealrun-{jobs,worker,slots}@w; systemctl start sealrun-worker@w' EXIT
+  start large 'head -c 1M /dev/urandom >reads'
+  systemctl restart sealrun-relay || fail "the node does not restart"
+  systemctl restart sealrun-slots@w sealrun-worker@w 2>/dev/null
+  start traced "$pipeline"
+  release traced
+  run_out_of_memory
+  expect traced failed "lack of memory"
+  systemctl reload sealrun-relay sealrun-worker@w || fail "a unit does not reload"
+  systemctl restart sealrun-jobs@w &
+  await sh -c 'systemctl is-active sealrun-jobs@w | grep -q deactivating'
+  release large
+  wait $! || fail "the jobs' unit does not restart"
+  systemctl start sealrun-worker@w
+  expect large succeeded
+  [ "$(systemctl show --value --property NRestarts sealrun-relay)" = 0 ] || fail "the node has died"
+}
+
 check_that_cgroups_are_only_read() {
   start "$1" 'own=/sys/fs/cgroup$(cut -d: -f3 /proc/self/cgroup)
     [[ $own == */slot-* ]] && cat $own/memory.max && ! (echo 0 >$own/cgroup.freeze) && ! mkdir $own/../mine'
@@ -174,7 +202,7 @@ case_stopping_the_slots_unit_ends_no_job() {
   trap 'systemctl stop sealrun-{jobs,worker,slots}@w; systemctl start sealrun-worker@w' EXIT
   start spared 'echo whole >reads'
   systemctl stop sealrun-slots@w
-  # A new shim takes no job without its cgroup, until the worker has been restarted.
+  # A new shim takes no job without its cgroup, until that unit has been started again.
   for shim in $(pgrep -x job-shim); do pgrep -P "$shim" >/dev/null || kill -KILL "$shim"; done
   await sh -c "journalctl --unit sealrun-worker@w | grep -q 'waits for its cgroup'"
   systemctl restart sealrun-worker@w || fail "the worker does not restart"
@@ -183,26 +211,44 @@ case_stopping_the_slots_unit_ends_no_job() {
   expect spared succeeded
 }
 
-# run_with NAME UNIT LINE WORDS OF THE WARNING
-run_with() {
+# restart_with UNIT [LINE]
+restart_with() {
   systemctl stop sealrun-jobs@w sealrun-worker@w sealrun-slots@w
-  mkdir -p "$units/$2@.service.d"
-  printf '[Service]\n%s\n' "$3" >"$units/$2@.service.d/case.conf"
+  rm -f $units/*/case.conf
+  mkdir -p "$units/$1@.service.d"
+  printf '[Service]\n%s\n' "${2:-}" >"$units/$1@.service.d/case.conf"
   systemctl daemon-reload
   systemctl start sealrun-worker@w
-  start "$1" 'grep sealrun-worker@w.service$ /proc/self/cgroup'
-  expect "$1" succeeded
-  rm "$units/$2@.service.d/case.conf"
-  systemctl daemon-reload
+}
+
+check_that_no_cgroup_is_made() {
   [ -z "$(find /sys/fs/cgroup -name idle -o -name 'slot-*')" ] || fail "$1 made a cgroup"
-  [ -z "$4" ] || journalctl --unit sealrun-worker@w | grep -qF "$4" || fail "$1 gave no warning"
+}
+
+# check_that_jobs_wait LINE WORDS OF THE REASON
+check_that_jobs_wait() {
+  restart_with sealrun-slots "$1"
+  sealrun submit w script name=held --key held >/dev/null 2>$lab/said || fail "$(cat $lab/said)"
+  says() { as_worker sealrun doctor --dir $worker 2>&1 | grep -qF "$1"; }
+  await says "$2"
+  [ ! -e $lab/held.began ] || fail "a job started under $1"
+  check_that_no_cgroup_is_made "$1"
 }
 
 case_no_cgroup_is_used_without_proof_that_it_was_delegated() {
-  trap "rm -f $units/*/case.conf; systemctl daemon-reload; systemctl restart sealrun-{slots,worker}@w" EXIT
-  run_with undelegated sealrun-slots Delegate=no 'it lacks `Delegate=yes`'
-  run_with foreign sealrun-slots User=nobody "is not the worker's"
-  run_with unnamed sealrun-worker Environment=SEALRUN_SLOTS_UNIT= ''
+  trap 'restart_with sealrun-slots' EXIT
+  echo 'grep /slot- /proc/self/cgroup' >$lab/held.sh
+  check_that_jobs_wait Delegate=no 'it lacks `Delegate=yes`'
+  check_that_jobs_wait User=nobody "is not the worker's"
+  # The worker finds out by itself that the unit is mended.
+  rm $units/*/case.conf
+  systemctl daemon-reload
+  systemctl restart sealrun-slots@w
+  expect held succeeded
+  restart_with sealrun-worker Environment=SEALRUN_SLOTS_UNIT=
+  start unnamed 'grep sealrun-worker@w.service$ /proc/self/cgroup'
+  expect unnamed succeeded
+  check_that_no_cgroup_is_made unnamed
 }
 
 systemctl --version | head -n 1

@@ -21,6 +21,7 @@ pub struct SharedQueue {
     pub bell: Bell,
     pub on_delay: OnceLock<Callback>,
     pub on_running: OnceLock<Callback>,
+    pub on_slot_fault: OnceLock<Box<dyn Fn(Option<String>) + Send + Sync>>,
 }
 
 type Callback = Box<dyn Fn(JobId, Option<String>) + Send + Sync>;
@@ -41,6 +42,7 @@ impl SharedQueue {
             told: Mutex::default(),
             on_delay: OnceLock::new(),
             on_running: OnceLock::new(),
+            on_slot_fault: OnceLock::new(),
             bell: Bell::new()?,
         })
     }

@@ -12,25 +12,29 @@ use std::process::{Command, Stdio};
 
 use minicbor::{Decode, Encode};
 
+use crate::folders::if_present;
+
 /// Names the unit whose cgroup the worker may use.
 const UNIT_VARIABLE: &str = "SEALRUN_SLOTS_UNIT";
 const ROOT: &str = "/sys/fs/cgroup";
+/// Shims reach systemd through this.
+const BUS: &str = "/run/dbus/system_bus_socket";
 /// For the unit's own process.
 const IDLE: &str = "idle";
 /// For what a shim may come to need while it watches a job.
 const SHIM_BYTES: u64 = 32 << 20;
 
-/// A cgroup that was named for this worker, and that systemd says it has delegated to its account.
+/// The unit that was named for this worker's slots. No job starts outside it.
 #[derive(Clone, Encode, Decode)]
 pub struct Cgroups {
     #[n(0)]
     unit: String,
-    #[n(1)]
-    path: PathBuf,
 }
 
 /// The cgroup of this shim and its tasks.
 pub struct SlotCgroup {
+    /// The unit's.
+    pub tree: PathBuf,
     events: File,
     kills: Cell<u64>,
     /// Opened before the sandbox makes them read-only.
@@ -40,78 +44,70 @@ pub struct SlotCgroup {
 }
 
 impl Cgroups {
-    pub fn find() -> Option<Self> {
+    /// `None` also on a system that can never give any. All else is for each shim to find out.
+    pub fn wanted() -> Option<Self> {
         let unit = std::env::var(UNIT_VARIABLE).ok().filter(|it| !it.is_empty())?;
-        let found = Self::delegated(unit.clone()).and_then(|it| it.prepare().map(|()| it));
-        let warn = |error: &io::Error| {
-            tracing::warn!(
-                "a job can succeed although a process of it was killed for lack of memory, since \
-                 the slots get no cgroups from {unit}: {error}; mend that, and restart the worker"
-            )
+        let lack = if has_memory(ROOT.as_ref()).is_ok_and(|it| !it) {
+            "the memory controller of cgroup v2"
+        } else if Path::new(BUS).try_exists().is_ok_and(|it| !it) {
+            "D-Bus"
+        } else {
+            return Some(Self { unit });
         };
-        found.inspect_err(warn).ok()
-    }
-
-    pub fn path(&self) -> &Path {
-        &self.path
+        tracing::warn!(
+            "a job can succeed although a process of it was killed for lack of memory, since \
+             this system lacks {lack}"
+        );
+        None
     }
 
     /// Moves this process into the slot's cgroup, which outlasts it.
     pub fn enter(&self, slot: u16) -> io::Result<SlotCgroup> {
-        let (name, unit) = (format!("slot-{slot}"), &self.unit);
-        let entered = self.attach(&name, std::process::id()).and_then(|()| {
-            let dir = self.path.join(name);
-            let events = File::open(dir.join("memory.events"))?;
-            Ok(SlotCgroup {
-                kills: number_in(&events, "oom_kill")?.into(),
-                events,
-                limit: File::options().write(true).open(dir.join("memory.max"))?,
-                usage: File::open(dir.join("memory.stat"))?,
-                may_be_limited: true.into(),
-            })
-        });
-        entered.map_err(|error| {
-            let why = format!(
-                "slot {slot} waits for its cgroup in {unit}: {error}; if that lasts, restart the worker"
-            );
+        self.try_to_enter(&format!("slot-{slot}")).map_err(|error| {
+            let why = format!("slot {slot} waits for its cgroup in {}: {error}", self.unit);
             io::Error::new(io::ErrorKind::WouldBlock, why)
         })
     }
 
-    /// Changes nothing.
-    fn delegated(unit: String) -> io::Result<Self> {
-        let shown = run("systemctl", &["show", "--property=Delegate,ControlGroup", "--", &unit])?;
+    fn try_to_enter(&self, name: &str) -> io::Result<SlotCgroup> {
+        let tree = self.delegated()?;
+        self.attach(&tree, name)?;
+        let dir = tree.join(name);
+        if !has_memory(&dir)? {
+            pass_memory_down(&tree)?;
+        }
+        let events = File::open(dir.join("memory.events"))?;
+        Ok(SlotCgroup {
+            tree,
+            kills: number_in(&events, "oom_kill")?.into(),
+            events,
+            limit: File::options().write(true).open(dir.join("memory.max"))?,
+            usage: File::open(dir.join("memory.stat"))?,
+            may_be_limited: true.into(),
+        })
+    }
+
+    /// The unit's cgroup, if systemd says that it has delegated it to this account. Changes nothing.
+    fn delegated(&self) -> io::Result<PathBuf> {
+        let shown =
+            run("systemctl", &["show", "--property=Delegate,ControlGroup", "--", &self.unit])?;
         let property = |name| shown.lines().find_map(|line| line.strip_prefix(name));
         let need = |holds: bool, lack: &str| holds.then_some(()).ok_or(io::Error::other(lack));
         let group = property("ControlGroup=/").unwrap_or_default();
         need(!group.is_empty(), "it is not running")?;
         need(property("Delegate=") == Some("yes"), "it lacks `Delegate=yes`")?;
         let path = Path::new(ROOT).join(group);
-        let controllers = fs::read_to_string(path.join("cgroup.controllers")).unwrap_or_default();
-        let has_memory = controllers.split_whitespace().any(|it| it == "memory");
-        need(has_memory, "it has no memory controller of cgroup v2")?;
+        need(has_memory(&path)?, "it has no memory controller")?;
         need(path.metadata()?.uid() == super::account(), "its `User` is not the worker's")?;
-        Ok(Self { unit, path })
-    }
-
-    fn prepare(&self) -> io::Result<()> {
-        // Zero is the program that asks. A system that will refuse every shim shows it now.
-        self.attach(IDLE, 0)?;
-        for pid in fs::read_to_string(self.path.join("cgroup.procs"))?.lines() {
-            fs::write(self.path.join(IDLE).join("cgroup.procs"), pid)?;
-        }
-        fs::write(self.path.join("cgroup.subtree_control"), "+memory")
+        Ok(path)
     }
 
     /// Only systemd can move a process between two units.
-    fn attach(&self, name: &str, pid: u32) -> io::Result<()> {
-        match fs::create_dir(self.path.join(name)) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
+    fn attach(&self, tree: &Path, name: &str) -> io::Result<()> {
+        make_dir(&tree.join(name))?;
         let manager = ["/org/freedesktop/systemd1", "org.freedesktop.systemd1.Manager"];
         let call = [&["call", "--", "org.freedesktop.systemd1"][..], &manager].concat();
-        let (name, pid) = (format!("/{name}"), pid.to_string());
+        let (name, pid) = (format!("/{name}"), std::process::id().to_string());
         let method = ["AttachProcessesToUnit", "ssau", &self.unit, &name, "1", &pid];
         run("busctl", &[&call[..], &method].concat()).map(drop)
     }
@@ -137,6 +133,27 @@ impl SlotCgroup {
         self.limit.write_all_at(text.as_bytes(), 0)?;
         self.may_be_limited.set(bytes.is_some());
         Ok(())
+    }
+}
+
+fn has_memory(dir: &Path) -> io::Result<bool> {
+    let controllers = if_present(fs::read_to_string(dir.join("cgroup.controllers")))?;
+    Ok(controllers.unwrap_or_default().split_whitespace().any(|it| it == "memory"))
+}
+
+/// Several shims may do this at once.
+fn pass_memory_down(tree: &Path) -> io::Result<()> {
+    make_dir(&tree.join(IDLE))?;
+    for pid in fs::read_to_string(tree.join("cgroup.procs"))?.lines() {
+        fs::write(tree.join(IDLE).join("cgroup.procs"), pid)?;
+    }
+    fs::write(tree.join("cgroup.subtree_control"), "+memory")
+}
+
+fn make_dir(dir: &Path) -> io::Result<()> {
+    match fs::create_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made,
     }
 }
 

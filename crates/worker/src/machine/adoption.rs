@@ -26,6 +26,8 @@ pub struct Supervision {
     /// Of this process's supervisor.
     id: Option<SupervisorId>,
     probe_at: Option<Duration>,
+    /// Why none of its slots can take a job.
+    pub slot_fault: Option<String>,
     /// Adopted jobs that may have run although their supervisor did not spawn them.
     doubted: Vec<JobId>,
     /// The supervisors that ran in a folder of which this one is a copy.
@@ -60,6 +62,14 @@ impl<D: Disk> Worker<D> {
     /// adopts nothing, so a restart interrupts all that it had started.
     pub fn set_supervisor(&mut self, supervisor: SupervisorId) {
         self.supervision.id = Some(supervisor);
+    }
+
+    /// See [`sealrun_runner::Runner::on_slot_fault`].
+    pub fn handle_slot_fault(&mut self, why: Option<String>) {
+        if why.is_some() {
+            self.scheduler.recall();
+        }
+        self.supervision.slot_fault = why;
     }
 
     /// These supervisors ran in a folder of which this one is a copy. Call it before anything else.
