@@ -214,7 +214,8 @@ impl<'a> Collection<'a> {
             Ok(slot_and_rest) => {
                 let mut parts = slot_and_rest.components();
                 parts.next();
-                (PathBuf::new(), parts.as_path().strip_prefix(folders::short_name(self.job)).ok()?)
+                let names = [folders::short_name, folders::released_name].map(|it| it(self.job));
+                (PathBuf::new(), names.iter().find_map(|it| parts.as_path().strip_prefix(it).ok())?)
             }
             // What was brought in is no longer at the depth that its relative links assume.
             Err(_) if link.starts_with(&self.elsewhere) => return None,

@@ -128,11 +128,12 @@ impl Transfer<'_> {
 
 impl JobCopy {
     fn find(folders: &Folders, job: JobId, vouched: Option<Hash>) -> io::Result<Self> {
-        let short = folders::short_name(job);
-        let workspaces = folders.slots()?.into_iter().map(|slot| format!("{SLOTS}/{slot}/{short}"));
+        let slots = folders.slots()?.into_iter().map(|slot| format!("{SLOTS}/{slot}"));
+        let name_in = |dir: &str| folders.name_in(&folders.full_name(dir.as_ref()), job);
+        let workspaces = slots.chain(["left".into()]).map(|dir| format!("{dir}/{}", name_in(&dir)));
         let (mut parts, mut newest, mut stamped, mut bytes) =
             (Vec::new(), i64::MIN, i64::MIN, 0u64);
-        for part in workspaces.chain([format!("left/{short}"), format!("jobs/{job}")]) {
+        for part in workspaces.chain([format!("jobs/{job}")]) {
             let path = folders.full_name(part.as_ref());
             if if_present(path.symlink_metadata())?.is_some() {
                 os::walk(&path, |entry| {

@@ -54,7 +54,7 @@ impl Import<'_> {
                 self.bring_record(&record(from, job), &record(to, job))?;
             }
         }
-        let is_done = |it: &Path| jobs.iter().any(|&job| it.ends_with(folders::short_name(job)));
+        let is_done = |it: &Path| jobs.iter().any(|&job| to.is_workspace_of(it, job));
         for slot in from.slots()? {
             self.bring_each(&Path::new(SLOTS).join(slot.to_string()), |this, from, to| {
                 if is_done(from) { Ok(()) } else { this.bring_output(from, to) }

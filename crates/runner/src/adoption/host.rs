@@ -427,7 +427,7 @@ fn try_to_rescue(folders: &Folders, slot: u16) -> io::Result<()> {
     }
     folders.upgrade(slot)?;
     for path in folders.clear(slot)? {
-        match folders.jobs().into_iter().find(|&job| path.ends_with(folders::short_name(job))) {
+        match folders.jobs().into_iter().find(|&job| folders.is_workspace_of(&path, job)) {
             Some(job) => _ = salvage(folders, job)?,
             None => {
                 tracing::warn!(?path, "this was in a slot, and stays here unless a job claims it")

@@ -113,7 +113,7 @@ fn files_go_to_their_own_job_only() {
     assert_eq!(fs::read(rig::folder(&done.output).join("out/a")).unwrap(), b"1\n");
     assert!(rig.runner.leftovers().contains(&job(1)));
     assert_eq!(rig.stdout(2, "ls -A $SEALRUN_OUT"), "");
-    rig.runner.discard(job(1));
+    rig.runner.discard(job(1)).unwrap();
     assert!(!rig.runner.leftovers().contains(&job(1)));
 }
 

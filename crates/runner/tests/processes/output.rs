@@ -182,7 +182,7 @@ fn a_late_write_reaches_no_other_job() {
     let save = || fs::create_dir_all(&first).and_then(|()| fs::write(first.join("late"), "ACGT"));
     until(|| save().is_ok());
     assert_eq!(rig.stdout(2, "ls; pwd").lines().count(), 1);
-    assert_eq!(read(rig.top().join(format!("worker/run/left/{:.16}/out/late", job(1)))), "ACGT");
+    assert_eq!(read(rig.top().join("worker/run/left/0000000000000001/out/late")), "ACGT");
 
     // It holds the folder open, and writes while another task runs.
     rig.script(3, "pwd >$LAB/order; until [ -e $LAB/held ]; do sleep 0.01; done", "");
@@ -435,7 +435,7 @@ fn no_shape_stops_a_shim_or_a_deletion() {
     assert!(done.remarks.over_limit, "{done:?}");
     assert_eq!(done.remarks.notes, [r#"it left ["scratch"] in TMPDIR, which is deleted"#]);
     assert_eq!(rig.stdout(2, "ls ../.. | wc -l"), "1\n");
-    rig.runner.discard(job(1));
+    rig.runner.discard(job(1)).unwrap();
     assert_eq!(rig.runner.leftovers(), []);
     assert!(rig.lab().join("data").exists() && !rig.top().join("worker/run/left").exists());
 }

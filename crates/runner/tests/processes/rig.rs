@@ -173,6 +173,7 @@ pub fn doomed_worker_main() {
 pub fn job(number: u32) -> JobId {
     let mut id = [0; 32];
     id[..4].copy_from_slice(&number.to_be_bytes());
+    id[28..].copy_from_slice(&number.to_be_bytes());
     JobId(id)
 }
 

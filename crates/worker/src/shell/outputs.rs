@@ -22,7 +22,7 @@ use sealrun_storage::{on_disk, on_thread};
 use sealrun_transfer::segment::Sealer;
 use std::{
     collections::{HashMap, HashSet},
-    io, mem,
+    io,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -30,12 +30,14 @@ use std::{
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinHandle,
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 /// Of each sort. Small results have their own limit, and never wait for large ones.
 const OPS_AT_ONCE: usize = 4;
 const SWEEP_AT_ONCE: usize = 64;
+/// What could not be swept is tried again after the first, and then ever less often.
+const SWEEP_AGAIN: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
 pub(super) struct Outputs {
     folders: Folders,
@@ -73,23 +75,8 @@ impl Outputs {
         events: mpsc::UnboundedSender<Event>,
     ) -> Self {
         let folders = Folders { dir, runner, store };
-        let ((to_sweep, mut waiting), shared) = (mpsc::unbounded_channel(), folders.clone());
-        let sweeper = tokio::spawn(async move {
-            let mut batch = Vec::new();
-            while waiting.recv_many(&mut batch, SWEEP_AT_ONCE).await > 0 {
-                let (batch, folders) = (mem::take(&mut batch), shared.clone());
-                let sweep = move |item| match item {
-                    Sweep::Discard(proof, output) => {
-                        output.iter().for_each(|output| output.close());
-                        folders.runner.discard(proof.job());
-                    }
-                    Sweep::Rescue(job, sealer) => folders.rescue(job, sealer, |_| true),
-                    // Freeing what is known of a million chunks takes a while too.
-                    Sweep::Tables(job, _segments) => remove_tables(folders.store.shelf(), job),
-                };
-                on_thread(move || batch.into_iter().for_each(sweep)).await;
-            }
-        });
+        let (to_sweep, waiting) = mpsc::unbounded_channel();
+        let sweeper = tokio::spawn(folders.clone().keep_sweeping(waiting));
         let permits = [(); 3].map(|()| Semaphore::new(OPS_AT_ONCE).into());
         Self {
             folders,
@@ -205,7 +192,8 @@ impl Outputs {
         let restore =
             |(_, blob): &(JobId, Blob)| self.folders.restore(job, self.folders.folder(job)?, blob);
         match self.inherited.iter().filter(|(id, _)| *id == job).try_for_each(restore) {
-            Ok(()) => self.folders.rescue(job, sealer, |blob| live.contains(&blob)),
+            // After an error the folder stays where it is, for the next start.
+            Ok(()) => _ = self.folders.rescue(job, sealer, |blob| live.contains(&blob)),
             Err(error) => {
                 tracing::warn!(%job, %error, "cannot restore its output until the next start")
             }
@@ -220,6 +208,59 @@ impl Outputs {
 }
 
 impl Folders {
+    async fn keep_sweeping(self, mut waiting: mpsc::UnboundedReceiver<Sweep>) {
+        let (mut failed, mut pause, mut retry_at) = (Vec::new(), SWEEP_AGAIN[0], Instant::now());
+        loop {
+            let mut batch = Vec::new();
+            let more = waiting.recv_many(&mut batch, SWEEP_AT_ONCE);
+            let is_closed = match failed.is_empty() {
+                true => more.await == 0,
+                false => timeout_at(retry_at, more).await == Ok(0),
+            };
+            let is_due = failed.is_empty() || retry_at <= Instant::now();
+            if is_due || is_closed {
+                pause =
+                    if failed.is_empty() { SWEEP_AGAIN[0] } else { SWEEP_AGAIN[1].min(pause * 2) };
+                batch.append(&mut failed);
+            }
+            let this = self.clone();
+            let sweep = move || Vec::from_iter(batch.into_iter().filter(|it| !this.sweep(it)));
+            failed.extend(on_thread(sweep).await);
+            if is_closed {
+                return;
+            } else if is_due {
+                retry_at = Instant::now() + pause;
+            }
+        }
+    }
+
+    /// Returns false after a fault that may pass.
+    fn sweep(&self, item: &Sweep) -> bool {
+        match item {
+            Sweep::Discard(proof, output) => {
+                output.iter().for_each(|output| output.close());
+                self.discard(proof.job()).is_ok()
+            }
+            Sweep::Rescue(job, sealer) => match self.rescue(*job, sealer.clone(), |_| true) {
+                Ok(()) => true,
+                Err(error) => error
+                    .chain()
+                    .find_map(|it| it.downcast_ref())
+                    .is_none_or(sealrun_runner::is_lasting),
+            },
+            // Freeing what is known of a million chunks takes a while too.
+            Sweep::Tables(job, _segments) => {
+                remove_tables(self.store.shelf(), *job);
+                true
+            }
+        }
+    }
+
+    fn discard(&self, job: JobId) -> io::Result<()> {
+        let warn = |error: &io::Error| tracing::warn!(%job, %error, "cannot yet delete its folder");
+        self.runner.discard(job).inspect_err(warn)
+    }
+
     fn output(&self, job: JobId, folder: Option<PathBuf>) -> JobOutput {
         let usual = kept::path(&self.dir, job);
         // An earlier release may have set it aside in the worker's folder.
@@ -241,15 +282,17 @@ impl Folders {
         })
     }
 
-    /// After an error the folder stays where it is, for the next start.
-    fn rescue(&self, job: JobId, sealer: Sealer, is_needed: impl Fn(BlobId) -> bool) {
-        match self.set_any_output_aside(job, sealer, is_needed) {
-            Ok(()) => {
-                self.runner.discard(job);
-                remove_tables(self.store.shelf(), job);
-            }
-            Err(error) => tracing::warn!(%job, %error, "cannot set its output aside"),
-        }
+    fn rescue(
+        &self,
+        job: JobId,
+        sealer: Sealer,
+        is_needed: impl Fn(BlobId) -> bool,
+    ) -> anyhow::Result<()> {
+        self.set_any_output_aside(job, sealer, is_needed)
+            .inspect_err(|error| tracing::warn!(%job, %error, "cannot set its output aside"))?;
+        let discarded = self.discard(job);
+        remove_tables(self.store.shelf(), job);
+        Ok(discarded?)
     }
 
     fn set_any_output_aside(
