@@ -10,12 +10,12 @@ import signal
 import subprocess
 import sys
 import time
-import tomllib
 from itertools import count
 from pathlib import Path
 
 import numpy
 import pytest
+import tomllib
 
 import sealrun
 
@@ -41,6 +41,8 @@ def typed(n, x, flag, parts, name="unnamed"):
 """
 CODE = 'params.code = { type = "string" }\nparams.data = { type = "file", optional = true }\n'
 NAMES = count()
+# A fetch adds the logs, and HDF5 notes the time.
+LEFT_OUT = re.compile(r"^std(out|err)$|\.h5$")
 MODULES = tomllib.loads(Path(__file__).with_name("modules.toml").read_text())
 LAB_PYTHON = os.environ.get("LAB_PYTHON", sys.executable)
 
@@ -106,7 +108,9 @@ def test_a_job_gives_what_plain_python_gives(task, executor, client, tmp_path, c
     driver.write_text(f"import json, {name}\njson.dump({name}.run(), open({str(value)!r}, 'w'))")
 
     def contents(folder):
-        files = {it.name: it.read_bytes() for it in folder.iterdir() if it.suffix != ".h5"}
+        files = {
+            it.name: it.read_bytes() for it in folder.iterdir() if not LEFT_OUT.search(it.name)
+        }
         read = [LAB_PYTHON, "-Wignore", "-c", case.get("read", "")]
         return files, subprocess.check_output(read, cwd=folder)
 

@@ -21,10 +21,16 @@ await() {
 
 as_worker() { setpriv --reuid sealrun --regid sealrun --init-groups env -u SEALRUN_HOME "$@"; }
 
-# start NAME SCRIPT [TASK]: a job that runs the script, once `release NAME` has been called.
-start() {
+submit() {
   echo "$2" >"$lab/$1.sh"
   sealrun submit w "${3:-script}" "name=$1" --key "$1" >/dev/null 2>$lab/said || fail "$(cat $lab/said)"
+}
+
+doctor_says() { as_worker sealrun doctor --dir $worker 2>&1 | grep -qF "$1"; }
+
+# start NAME SCRIPT [TASK]: a job that runs the script, once `release NAME` has been called.
+start() {
+  submit "$@"
   await test -e "$lab/$1.began"
 }
 
@@ -151,14 +157,12 @@ case_jobs_outlive_the_workers_unit_and_are_still_traced() {
 
 # As needrestart does after an update of libc. Restarting the jobs' unit waits for its jobs.
 case_every_unit_restarts_under_a_running_job() {
-  trap 'systemctl stop sealrun-{jobs,worker,slots}@w; systemctl start sealrun-worker@w' EXIT
   start large 'head -c 1M /dev/urandom >reads'
   systemctl restart sealrun-relay || fail "the node does not restart"
   systemctl restart sealrun-slots@w sealrun-worker@w 2>/dev/null
-  start traced "$pipeline"
-  release traced
-  run_out_of_memory
-  expect traced failed "lack of memory"
+  # The slots' unit cannot start until that job has ended.
+  submit traced "$pipeline"
+  await doctor_says 'waits for its cgroup'
   systemctl reload sealrun-relay sealrun-worker@w || fail "a unit does not reload"
   systemctl restart sealrun-jobs@w &
   await sh -c 'systemctl is-active sealrun-jobs@w | grep -q deactivating'
@@ -166,6 +170,9 @@ case_every_unit_restarts_under_a_running_job() {
   wait $! || fail "the jobs' unit does not restart"
   systemctl start sealrun-worker@w
   expect large succeeded
+  release traced
+  run_out_of_memory
+  expect traced failed "lack of memory"
   [ "$(systemctl show --value --property NRestarts sealrun-relay)" = 0 ] || fail "the node has died"
 }
 
@@ -206,9 +213,11 @@ case_stopping_the_slots_unit_ends_no_job() {
   for shim in $(pgrep -x job-shim); do pgrep -P "$shim" >/dev/null || kill -KILL "$shim"; done
   await sh -c "journalctl --unit sealrun-worker@w | grep -q 'waits for its cgroup'"
   systemctl restart sealrun-worker@w || fail "the worker does not restart"
-  start beside 'echo whole >reads'
-  expect beside succeeded
+  submit after 'grep /slot- /proc/self/cgroup'
+  await doctor_says 'waits for its cgroup'
   expect spared succeeded
+  # systemd starts that unit once its slots are empty, and the worker finds it.
+  expect after succeeded
 }
 
 # restart_with UNIT [LINE]
@@ -228,16 +237,14 @@ check_that_no_cgroup_is_made() {
 # check_that_jobs_wait LINE WORDS OF THE REASON
 check_that_jobs_wait() {
   restart_with sealrun-slots "$1"
-  sealrun submit w script name=held --key held >/dev/null 2>$lab/said || fail "$(cat $lab/said)"
-  says() { as_worker sealrun doctor --dir $worker 2>&1 | grep -qF "$1"; }
-  await says "$2"
+  submit held 'grep /slot- /proc/self/cgroup'
+  await doctor_says "$2"
   [ ! -e $lab/held.began ] || fail "a job started under $1"
   check_that_no_cgroup_is_made "$1"
 }
 
 case_no_cgroup_is_used_without_proof_that_it_was_delegated() {
   trap 'restart_with sealrun-slots' EXIT
-  echo 'grep /slot- /proc/self/cgroup' >$lab/held.sh
   check_that_jobs_wait Delegate=no 'it lacks `Delegate=yes`'
   check_that_jobs_wait User=nobody "is not the worker's"
   # The worker finds out by itself that the unit is mended.
