@@ -202,6 +202,7 @@ keeper is a shim.
 |---|---|
 | [Workers remember rows](workers-remember-rows.md) | Why no harm to a home can repeat a sheet's row. |
 | [Cancels by key](cancels-by-key.md) | Why the worker, and not the home, says which job a cancel of a key stops. |
+| [Naming a row's job](naming-a-rows-job.md) | Why a step with other sources is a conflict, and no new row. |
 | [Asking other workers](asking-other-workers.md) | How a home learns that a reagent's key is spent outside a fleet. |
 | [Agreed tasks](agreed-tasks.md) | What a fleet does while its workers differ on `require_key`. |
 | [Slots' cgroups](slot-cgroups.md) | How a kill for memory is traced to a job, and why that takes a third unit. |

@@ -9,6 +9,6 @@ task, which should spend every key that it has run. The key ran again as a reage
 
 **Fix.** A job that replaced another while its key named no reagent counts as one that may have run. It also does not start if its task is marked while it waits.
 
-**Limit.** If the replacement is of another task, marking the first task does not spend the key for colleagues or other workers.
+A replacement of another task was [mended later](a-replacement-of-another-task-unspends-a-marked-key.md).
 
 **Tests.** `client/a-replacement-hides-a-run-before-require-key`, and `a_replacement_does_not_hide_a_run_from_a_task_that_gains_require_key`.

@@ -177,6 +177,14 @@ impl<D: Disk> Journal<D> {
         self.log.went_back() && self.log.manifest().is_none_or(|it| it.pins.is_none())
     }
 
+    /// Its files came from a backup or a copy, which may look just as a power cut leaves them. The start
+    /// then hears every member. Call it before any input.
+    pub fn note_restore(&mut self) {
+        if let Role::Candidate(election) = &mut self.role {
+            election.is_restored = true;
+        }
+    }
+
     /// While set, an entry is synced here before it is sent, so no power cut leaves this disk behind.
     pub fn sync_first(&mut self, syncs_first: bool) {
         self.log.syncs_first = syncs_first;

@@ -72,6 +72,9 @@ pub struct Request {
     /// Names one run of a sheet, whose jobs of one task a pool runs under one definition.
     #[n(19)]
     pub sheet: Option<crate::RowName>,
+    /// For a cancel by key that is meant for an analysis: its task. The key then stays its user's own.
+    #[n(20)]
+    pub cancelled_task: Option<String>,
 }
 
 /// What the client knew of a request's key. A task's `require_key` may change after it was signed.

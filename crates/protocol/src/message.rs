@@ -341,6 +341,9 @@ pub struct Card {
     /// Its mirrors keep a list of reagents' keys, and this user may run none of those tasks.
     #[n(15)]
     pub hides_keys: Option<bool>,
+    /// Whether a cancel by key may name a task. Releases up to 0.6.0 would refuse it.
+    #[n(16)]
+    pub takes_cancelled_tasks: Option<bool>,
     /// If it is a pool.
     #[n(20)]
     pub pool: Option<Box<crate::pool::PoolCard>>,

@@ -1,6 +1,6 @@
 //! How a request says that it is a sheet's row without a key, so that its worker can remember it.
 //!
-//! The client chooses the names. They bind only its own user, and only to a job with the same content.
+//! The client chooses the names. They bind only its own user, and only a job with the same content answers for a row.
 
 use crate::{Hash, JobId, RowName};
 use minicbor::{Decode, Encode};
@@ -44,12 +44,12 @@ pub enum Rule {
     /// This sheet's newest answers for it. Other sheets' do not count.
     #[n(2)]
     Own,
-    /// It is to follow this job, or whatever there is. It is a conflict if the sheet has had a job
-    /// that did so.
+    /// It is to follow this job, or whatever there is. It is a conflict if the sheet has had a rerun
+    /// since.
     #[n(3)]
     After(#[n(0)] Option<JobId>),
-    /// It is to follow this job, which ended with no success. A later job of this sheet answers for it,
-    /// or else any sheet's retry of that one.
+    /// It is to follow this job, which ended with no success. A later job of this sheet or of that
+    /// job's answers for it, or else any sheet's retry of that one.
     #[n(4)]
     Retry(#[n(0)] JobId),
 }

@@ -206,9 +206,12 @@ impl Source {
         format!("{param}/{}", path.rsplit('/').next().unwrap_or(path))
     }
 
-    /// Equal for two requests that name the same files, whatever their permits.
+    /// Equal for two requests that name the same files, whatever their permits, and whichever were left.
     pub(crate) fn content(sources: &[Self], inputs: Option<Hash>) -> Hash {
-        let named = Vec::from_iter(sources.iter().map(|it| (it.worker, it.job, &it.files)));
+        let mut named = Vec::from_iter(sources.iter().map(|it| (it.worker, it.job, &it.files)));
+        if are_many(sources) {
+            named.sort_by_key(|&(worker, _, files)| (worker, files));
+        }
         Hash::labelled("sealrun/1/sources", &[&codec::encode(&(inputs, named))])
     }
 }

@@ -90,6 +90,7 @@ fn make() -> Value {
         plain_inputs: None,
         key_status: None,
         takes_trees: None,
+        cancelled_task: None,
         sheet: None,
         row: None,
         priority: None,

@@ -58,6 +58,7 @@ fn segment() -> Vec<u8> {
         plain_inputs: None,
         key_status: None,
         takes_trees: None,
+        cancelled_task: None,
         sheet: None,
         row: None,
         priority: None,

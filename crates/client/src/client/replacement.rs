@@ -7,7 +7,7 @@ use crate::{
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{
-    Address, JobId, coordinator::Family, job::Replaces, message::WorkerMessage,
+    Address, Hash, JobId, coordinator::Family, job::Replaces, message::WorkerMessage,
 };
 use std::collections::BTreeMap;
 
@@ -18,6 +18,8 @@ pub enum Replace {
     First,
     /// The one with this ID, or this unique prefix of an ID.
     Job(String),
+    /// This one, if the new job [retries](crate::core::Book::is_retried_by) it.
+    Failure(JobId),
     /// Any that has ended with no success, if one of its sources has been replaced since.
     Step,
 }
@@ -25,6 +27,8 @@ pub enum Replace {
 /// What is known before the new job's sources are.
 pub(super) enum Choice {
     Made(Option<Replaces>),
+    /// The job with this outcome is kept unless the new one retries it.
+    IfRetried(JobId, Hash),
     /// The key's job did not succeed, and is kept unless this step has a new source.
     IfStale {
         holder: Box<Job>,
@@ -62,6 +66,10 @@ impl Client {
     ) -> Result<Option<Replaces>> {
         let (holder, otherwise) = match choice {
             Choice::Made(replaces) => return Ok(replaces),
+            Choice::IfRetried(job, digest) => {
+                let is_retry = self.is_retried_by(job, draft.clone()).await?;
+                return Ok(is_retry.then_some(Replaces::Any(job, digest)));
+            }
             Choice::IfStale { holder, otherwise } => (holder, otherwise),
         };
         let old =
@@ -73,7 +81,9 @@ impl Client {
                 .any(|job| state.core.book().job(job).and_then(Entry::replaces).is_some())
         });
         // The sources of a job that the worker has dropped may be unknown here.
-        let is_stale = is_stale.await? && !holder.sources.is_empty();
+        let is_stale = is_stale.await?
+            && !holder.sources.is_empty()
+            && self.is_retried_by(holder.job, draft.clone()).await?;
         let digest = holder.outcome_digest.filter(|_| is_stale);
         Ok(digest.map(|digest| Replaces::Any(holder.job, digest)).or(otherwise))
     }
@@ -99,7 +109,12 @@ impl Client {
     async fn choose_one(&self, worker: Address, spec: &Spec) -> Result<Choice> {
         let key = spec.key.as_ref().ok_or_else(|| Error::BadReplace("give its key".into()))?;
         self.refuse_old(worker, "replace a job")?;
-        if let Some(Replace::Job(id)) = &spec.replace {
+        if let Some(Replace::Failure(id)) = spec.replace {
+            let old = self.job(id).await?;
+            return Ok(old
+                .outcome_digest
+                .map_or(Choice::Made(None), |it| Choice::IfRetried(old.job, it)));
+        } else if let Some(Replace::Job(id)) = &spec.replace {
             let old = self.job_to_replace(id).await?;
             if old.worker_address != worker
                 || old.key.as_deref().map(Family::of) != Some(Family::of(key))

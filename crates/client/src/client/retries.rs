@@ -1,33 +1,45 @@
 //! Finds the jobs that a sheet's retry is for. The worker judges each new request again.
 
-use super::{Client, cancels::LOOKUPS_AT_ONCE};
+use super::{Client, Spec, cancels::LOOKUPS_AT_ONCE};
 use crate::{
     Error, Job, JobState, Result,
-    core::{Fact, Record},
+    core::{Draft, Fact, Record},
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sealrun_protocol::{Address, JobId, job::KeyScope};
 use std::collections::{HashMap, HashSet};
 
 impl Client {
-    /// By each row's index, the job that has its key, if that may be retried.
+    /// By each row's index, the job that has its key, if the row may retry that. It reads no input.
     pub async fn failed_keys(
         &self,
-        rows: Vec<(usize, Address, &str)>,
+        rows: Vec<(usize, Address, Spec)>,
     ) -> Result<HashMap<usize, JobId>> {
-        let find = |(index, worker, key): (usize, Address, String)| async move {
-            let job = self.holder_of(worker, &key).await?;
-            Ok::<_, Error>(job.map(|job| (index, job)))
+        let find = |(index, worker, spec): (usize, Address, Spec)| async move {
+            let Some(key) = &spec.key else { return Ok(None) };
+            let job = self.holder_of(worker, key).await?;
+            Ok::<_, Error>(job.map(|job| (index, job, worker, spec)))
         };
-        let rows =
-            Vec::from_iter(rows.into_iter().map(|(at, worker, key)| (at, worker, key.into())));
         let holders: Vec<_> =
             stream::iter(rows).map(find).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
-        let mut holders = HashMap::from_iter(holders.into_iter().flatten());
-        let failed = self.failures(holders.values().copied().collect()).await?;
+        let failed = self.failures(holders.iter().flatten().map(|it| it.1).collect()).await?;
         let failed = HashSet::<_>::from_iter(failed.iter().map(|it| it.request));
-        holders.retain(|_, job| failed.contains(job));
-        Ok(holders)
+        let holders =
+            Vec::from_iter(holders.into_iter().flatten().filter(|it| failed.contains(&it.1)));
+        let compare = |(index, job, worker, spec): (usize, JobId, Address, Spec)| async move {
+            let draft = self.outline(worker, spec)?.draft;
+            Ok::<_, Error>(self.is_retried_by(job, draft).await?.then_some((index, job)))
+        };
+        let retried: Vec<_> =
+            stream::iter(holders).map(compare).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        Ok(retried.into_iter().flatten().collect())
+    }
+
+    /// See [`Book::is_retried_by`](crate::core::Book::is_retried_by).
+    pub(super) async fn is_retried_by(&self, job: JobId, draft: Draft) -> Result<bool> {
+        self.learn_request(job).await?;
+        let jobs = draft.sources.iter().flatten().map(|it| it.job).chain([job]).collect();
+        self.with_jobs(jobs, move |state| state.core.book().is_retried_by(job, &draft)).await
     }
 
     /// Those of these jobs without keys that may be retried. The home may know one only from its worker.

@@ -194,6 +194,9 @@ impl Client {
             if let Some(choice) = replaced.remove(&drafts.len()) {
                 draft.replaces = self.replaced_by(&draft, choice).await?;
             }
+            if draft.again {
+                draft.replaces = draft.replaces.map(|it| self.state().core.book().insisting(it));
+            }
             let own = draft.worker;
             self.state().core.authorise(&mut draft, |lender| lender != own);
             self.check_lenders(&draft).await.map_err(Error::at_index(drafts.len()))?;
@@ -455,25 +458,19 @@ impl Client {
         Ok(())
     }
 
-    /// A source's key leads to another job once the lab has freed it, and that is other work too. The
-    /// intent alone stands for the sources that it was first submitted with.
+    /// Releases up to 0.6.0 kept a step's later jobs under intents that they derived from its sources.
     pub(super) async fn intent_for_sources(&self, intent: Hash, draft: &Draft) -> Result<Hash> {
-        let jobs = |sources: &[Source]| {
-            let named = if source::are_many(sources) { JobId::short } else { |job| job };
-            BTreeSet::from_iter(sources.iter().map(|it| named(it.job).0))
-        };
-        let Some(own) = draft.sources.as_deref().map(jobs) else { return Ok(intent) };
-        let ids = Vec::from_iter(own.iter().copied()).concat();
-        let other = Hash::labelled("sealrun/1/client/intent/sources", &[&intent.0, &ids]);
+        let Some(sources) = &draft.sources else { return Ok(intent) };
+        let named = if source::are_many(sources) { JobId::short } else { |job| job };
+        let ids = BTreeSet::from_iter(sources.iter().map(|it| named(it.job).0));
+        let ids = Vec::from_iter(ids).concat();
+        let derived = Hash::labelled("sealrun/1/client/intent/sources", &[&intent.0, &ids]);
         self.transact(move |transaction| {
-            [intent, other].into_iter().try_for_each(|tag| transaction.recall_tagged(tag))?;
+            transaction.recall_tagged(derived)?;
             let state = transaction.state();
-            let book = state.core.book();
-            let has_changed = book.tagged(intent).any(|(_, entry)| {
-                let theirs = entry.request.as_ref().and_then(|it| it.0.sources.as_deref());
-                !entry.is_turned_away() && theirs.is_some_and(|theirs| jobs(theirs) != own)
-            });
-            Ok(if has_changed || book.tagged(other).next().is_some() { other } else { intent })
+            let mut saved = state.core.book().tagged(derived);
+            let is_held = saved.any(|(_, it)| !it.is_turned_away() || it.is_withdrawn());
+            Ok(if is_held { derived } else { intent })
         })
         .await
     }

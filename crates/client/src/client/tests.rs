@@ -51,6 +51,7 @@ impl Offline {
             fleet: None,
             knows_rows: None,
             knows_trees: None,
+            takes_cancelled_tasks: None,
             list_key: None,
             hides_keys: None,
             pool: None,

@@ -45,6 +45,8 @@ pub struct Draft {
     pub sheet: Option<sealrun_protocol::RowName>,
     /// Of the set that it belongs to, which is by default all that is planned with it.
     pub spread: Option<Spread>,
+    /// See [`Request::cancelled_task`]. It is left out unless the worker takes it.
+    pub cancelled_task: Option<String>,
 }
 
 /// Make the records durable, then [`Core::apply`] them, then [`Core::track`] the jobs.
@@ -200,6 +202,7 @@ impl Draft {
             spread: None,
             row: None,
             sheet: None,
+            cancelled_task: None,
             priority: Default::default(),
             intent,
         }
@@ -253,7 +256,7 @@ impl Core {
                 let is_current = |job: &JobId| !self.book.is_other_round(*job, &request);
                 // The job that is to be replaced can have the same work, and must not hide a cancel.
                 let known = || {
-                    self.named(name, keyed, again)
+                    self.named(&request, name, again)
                         .or_else(|| self.respelt(&request))
                         .filter(is_current)
                         .or_else(|| self.withdrawn(&request, name, again))
@@ -318,6 +321,9 @@ impl Core {
             if !again {
                 self.check_other_workers(&request, possible, &mut consumers).map_err(fail)?;
                 self.check_inquiry(&request, now).map_err(fail)?;
+            }
+            if let Some(rule) = intent.and_then(|it| self.book.rule_for_new_sources(it, &request)) {
+                request.row.iter_mut().for_each(|row| row.rule = rule);
             }
             request.key_status = self.key_status(&request, again, possible, &reagents);
             if let Some(why) = leave.then(|| self.misfit(&request)).flatten() {
@@ -385,8 +391,10 @@ impl Core {
 
     /// The job that a key or an intent already stands for. One that was turned away never ran, and
     /// gives way unless it is [withdrawn](Self::withdrawn).
-    fn named(&self, name: Hash, keyed: bool, again: bool) -> Option<JobId> {
+    fn named(&self, request: &Request, name: Hash, again: bool) -> Option<JobId> {
+        let keyed = request.key.is_some();
         let jobs = self.book.tagged(name).filter(|(_, entry)| !entry.is_turned_away());
+        let jobs = jobs.filter(|(_, entry)| keyed || !entry.has_other_sources(request));
         let is_own = |entry: &Entry| entry.request.as_ref().is_none_or(|it| self.is_own(&it.0));
         let serves = |&(job, entry): &(JobId, &Entry)| match self.book.is_open(job) {
             true => !keyed || is_own(entry),
@@ -594,6 +602,7 @@ impl Core {
             takes_trees: None,
             row: draft.row.filter(|_| self.names_rows(worker)).map(Box::new),
             sheet: draft.sheet.filter(|_| self.book.knows_rows(worker)),
+            cancelled_task: draft.cancelled_task.filter(|it| self.book.may_cancel_as(worker, it)),
         })
     }
 

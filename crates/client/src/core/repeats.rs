@@ -4,13 +4,15 @@
 //! long as its request is pending. The job that a deposit files under it then answers for the request,
 //! as it would have if that search had found it.
 
-use super::{Book, Core, Entry, Event, Fact, Record, key_tag};
+use super::{Book, Core, Draft, Entry, Event, Fact, Record, key_tag};
 use sealrun_protocol::{
     Address, Hash, JobId,
-    job::{Request, Verdict},
+    job::{KeyScope, Payload, Replaces, Request, Verdict},
     job_key::may_differ,
     param,
+    source::Source,
 };
+use std::collections::BTreeSet;
 
 /// How far the job of a sheet's row has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +47,52 @@ impl Book {
         let task = || self.worker(request.worker)?.task(request.task()?);
         let params = param::canonical(task().map_or(&[], |it| &it.params), &request.params);
         request.content_with(&params, request.input_contents()[0])
+    }
+
+    /// Whether a draft may get this job's key although its user has not named the job. A mistyped key
+    /// may have met it, so the draft needs its task, and all of a reagent's work but for replaced sources.
+    pub fn is_retried_by(&self, job: JobId, draft: &Draft) -> bool {
+        let (Some((_, entry)), Some(task)) = (self.answering(job), draft.action.task()) else {
+            return false;
+        };
+        let is_reagent =
+            entry.key_scope() == Some(KeyScope::Worker) || self.requires_key(draft.worker, task);
+        let Some((old, _)) = &entry.request else { return !is_reagent };
+        let infos = self.worker(draft.worker).and_then(|it| it.task(task));
+        let meant = |params| param::canonical(infos.map_or(&[], |it| &it.params), params);
+        let digest = |inputs: &Option<Payload>, plain: Option<[Hash; 2]>| {
+            plain.map(|it| it[0]).or_else(|| inputs.as_ref().map(Payload::content))
+        };
+        let inputs = digest(&draft.inputs, draft.plain_inputs);
+        let taken = BTreeSet::from_iter(old.sources.iter().flatten().map(|it| it.job.short()));
+        let is_kept = |it: &Source| {
+            taken.contains(&it.job.short()) || self.job(it.job).and_then(Entry::replaces).is_some()
+        };
+        let params = old.all_params();
+        let is_same = meant(&params) == meant(&draft.params)
+            && (inputs.is_none() || inputs == digest(&old.inputs, old.plain_inputs))
+            && draft.sources.iter().flatten().all(is_kept);
+        old.task().is_none_or(|it| it == task && (is_same || !is_reagent))
+    }
+
+    /// The form of a replacement whose user says `again`. A worker needs that word for a job that a
+    /// client of 0.5.0 has sent, as may be so for any whose request is dropped.
+    pub fn insisting(&self, replaces: Replaces) -> Replaces {
+        let is_newer = |job| {
+            let request = self.job(job).and_then(|it| it.request.as_ref());
+            request.is_some_and(|(it, _)| it.task().is_none() || it.takes_trees.is_some())
+        };
+        match replaces.outcome() {
+            Some((job, digest)) if !is_newer(job) => Replaces::Back(job, digest, replaces.moves()),
+            _ => replaces,
+        }
+    }
+
+    /// Whether a cancel by key may name this task, and so leave the key its user's own.
+    pub(super) fn may_cancel_as(&self, worker: Address, task: &str) -> bool {
+        let card = self.worker(worker).and_then(|it| it.card.as_ref());
+        card.is_some_and(|it| it.takes_cancelled_tasks == Some(true))
+            && !self.requires_key(worker, task)
     }
 
     /// The open requests that this home has made for a job's key and work, and last the job, if that

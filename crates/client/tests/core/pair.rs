@@ -238,6 +238,7 @@ impl Pair {
                     fleet: None,
                     knows_rows: None,
                     knows_trees: None,
+                    takes_cancelled_tasks: None,
                     list_key: None,
                     hides_keys: None,
                     pool: None,

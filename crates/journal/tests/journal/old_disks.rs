@@ -41,6 +41,25 @@ fn a_new_or_old_disk_hears_every_member() {
 }
 
 #[test]
+fn a_backup_of_the_present_term_hears_every_member() {
+    let mut world = World::running(3);
+    world.run_for(SECOND);
+    let (backup, node) = (world.copies[0].disk.copy(), world.nodes[0].disk.copy());
+    world.confine(0, &[0, 1]);
+    world.commit(0, b"started");
+    world.restore_node(0, &node);
+    world.restore(0, &backup);
+    world.confine(0, &[0, 2]);
+    world.start(0);
+    world.journal(0).note_restore();
+    world.run_for(600 * SECOND);
+    assert_eq!(world.phase(0), Some(Phase::Starting));
+    world.cuts.clear();
+    world.run_until("the lead", |world| world.phase(0) == Some(Phase::Leading));
+    assert_eq!(world.payloads(0), ["started"]);
+}
+
+#[test]
 fn the_owners_word_ends_that_wait() {
     let mut world = hide_a_commit(|_| FakeDisk::new());
     let silent = world.address(1);

@@ -65,7 +65,7 @@ impl Series {
     /// Makes a spec that of the row with this index.
     pub fn mark(&self, index: usize, spec: Spec) -> Spec {
         let old = self.retried.get(&index);
-        let named = old.filter(|_| spec.key.is_some()).map(|it| Replace::Job(it.to_string()));
+        let named = old.filter(|_| spec.key.is_some()).copied().map(Replace::Failure);
         let replace = named.or(spec.replace);
         let is_new = old.is_some() || replace.is_some();
         let sheet = if is_new { self.name_of_replacements } else { self.name };

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use sealrun_client::Client;
+use sealrun_client::{Client, Spec};
 use sealrun_protocol::{Address, JobId};
 use sealrun_storage::folder::Folder;
 
@@ -23,8 +23,11 @@ pub struct Failures {
 
 impl Failures {
     pub(super) async fn find(client: &Client, attempt: &Attempt<'_>) -> Result<Self> {
-        let rows = attempt.jobs.iter().enumerate();
-        let keys = rows.filter_map(|(at, job)| Some((at, job.address, job.key.as_deref()?)));
+        let rows = attempt.jobs.iter().enumerate().filter(|(_, job)| job.key.is_some());
+        let keys = rows.map(|(at, job)| {
+            let (key, params) = (job.key.clone(), job.params.clone());
+            (at, job.address, Spec { key, params, ..Spec::new(&job.worker, &job.task) })
+        });
         let keyed = client.failed_keys(keys.collect()).await?;
         Ok(Self { keyed, keyless: client.failed_rows(attempt.candidates()).await? })
     }
@@ -45,7 +48,8 @@ impl Attempt<'_> {
         let of_row = |(row, intent): (usize, &Option<_>)| {
             let at_home = intent.and_then(|it| Some(self.book.jobs.get(&it)?.job));
             let past = self.pasts.get(&row).map(|it| it.own.unwrap_or(it.newest));
-            at_home.into_iter().chain(past).map(move |job| (job, self.jobs[row].address))
+            let rival = intent.and_then(|it| self.book.rivals.get(&it)).copied();
+            [at_home, past, rival].into_iter().flatten().map(move |it| (it, self.jobs[row].address))
         };
         self.resumed.iter().enumerate().flat_map(of_row).collect()
     }

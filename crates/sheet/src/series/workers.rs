@@ -210,16 +210,18 @@ impl Standings {
         let (failures, work, it) = (attempt.failures.as_ref()?, attempt.works[row]?, &self.0[row]);
         let at_home = ran.and_then(|ran| attempt.book.jobs.get(&ran.intent));
         let is_rerun = ran.and_then(|ran| ran.rerun).is_some_and(|it| it.rule != Rule::Own);
+        let rival = ran.and_then(|ran| attempt.book.rivals.get(&ran.intent)).copied();
         // A rerun that has yet to be accepted is the row's newest job.
-        if at_home.map_or(is_rerun, |it| it.is_pending) {
+        if at_home.map_or(is_rerun && rival.is_none(), |it| it.is_pending) {
             return None;
         }
         let resumes = attempt.rerun == Rerun::Resume && it.is_newest_foreign;
         let on_worker = it.past.and_then(|past| past.own.or(resumes.then_some(past.newest)));
-        // A step gets a job under another intent whenever a source is replaced.
+        // Any machine gives a step a new job once a source is replaced.
         let is_step = work.loosely().is_some();
         let later = on_worker.filter(|job| is_step && it.past.is_some_and(|it| it.newest == *job));
-        later.or(at_home.map(|it| it.job)).or(on_worker).filter(|it| failures.keyless.contains(it))
+        let newest = later.or(rival).or(at_home.map(|it| it.job)).or(on_worker);
+        newest.filter(|it| failures.keyless.contains(it))
     }
 
     /// For the row's request, if it needs one.

@@ -225,6 +225,12 @@ impl Claimant {
         self.disputes.get(&task).copied()
     }
 
+    /// By the coordinator's last answer. One that does not would free a key whose replacement has run,
+    /// on the word of a disk that has gone back.
+    pub fn records_replacements(&self) -> bool {
+        self.reads_tasks
+    }
+
     pub fn ask_soon(&mut self) {
         (self.ask_at, self.delays) = (Duration::ZERO, 0);
     }
@@ -376,9 +382,11 @@ impl Claimant {
         let mut evidence = lineage::Evidence::default();
         // Its first answer says whether it reads the evidence, without which a free could undo a replacement.
         let is_met = self.round.is_some();
+        let may_hide_replacements = self.may_hide_replacements(ledger);
         for key in self.doubts.extract_if(.., |_| is_met).take(MAX_NAMES) {
             match evidence.usage(key, ledger)? {
                 Usage::Consumed => self.events.push_back(Event::Settled(key)),
+                Usage::Unstarted if may_hide_replacements => batch.frees.push((key, Claim::Held)),
                 Usage::Unknown if !has_forgotten => batch.frees.push((key, Claim::Held)),
                 Usage::Unknown | Usage::Unstarted => batch.frees.push((key, Claim::Spent)),
             }
@@ -449,13 +457,19 @@ impl Claimant {
         (self.coordinator.is_some() && self.flight.is_none()).then_some(at)
     }
 
+    /// Neither this worker nor its coordinator can then say that an unstarted job was its key's last.
+    fn may_hide_replacements(&self, ledger: &impl Ledger) -> bool {
+        ledger.may_lack_own_keys() && !self.records_replacements()
+    }
+
     fn next_upload<L: Ledger>(
         &mut self,
         view: &View,
         ledger: &mut L,
         evidence: &mut lineage::Evidence,
     ) -> Result<Option<Upload>, L::Error> {
-        let has_gap = ledger.may_lack_own_keys();
+        let (has_gap, may_hide_replacements) =
+            (ledger.may_lack_own_keys(), self.may_hide_replacements(ledger));
         self.is_upload_doubted &= has_gap;
         let Some(round) = self.round.filter(|_| !self.is_upload_doubted) else { return Ok(None) };
         self.upload.take_if(|(begun_in, _)| *begun_in != round);
@@ -464,8 +478,8 @@ impl Claimant {
         for &key in left.iter().rev().take(MAX_NAMES) {
             match evidence.usage(key, ledger)? {
                 Usage::Consumed => keys.push(key),
-                Usage::Unstarted => unstarted.push(key),
-                Usage::Unknown => {}
+                Usage::Unstarted if !may_hide_replacements => unstarted.push(key),
+                Usage::Unstarted | Usage::Unknown => {}
             }
         }
         let workers = (left.len() <= MAX_NAMES).then(|| view.enrolments().collect());

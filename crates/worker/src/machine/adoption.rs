@@ -80,6 +80,7 @@ impl<D: Disk> Worker<D> {
     /// The folder's files came from a backup or a copy. Call it before anything else.
     pub fn note_restore(&mut self) {
         self.supervision.is_restored = true;
+        self.journal.note_restore();
     }
 
     /// Where the journal says that jobs last ran.

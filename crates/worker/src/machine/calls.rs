@@ -155,6 +155,7 @@ impl<D: Disk> Worker<D> {
             fleet: grant.and(self.config.fleet.as_ref()).map(|it| it.fleet),
             knows_rows: Some(true),
             knows_trees: Some(true),
+            takes_cancelled_tasks: Some(true),
             list_key,
             hides_keys: (grant.is_some() && list_key.is_none() && !self.has_had_no_reagents())
                 .then_some(true),

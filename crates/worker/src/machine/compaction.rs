@@ -334,6 +334,7 @@ impl<D: Disk> Worker<D> {
                 accepted_ms,
                 unpadded: accepted.unpadded(),
                 root: accepted.root(),
+                is_of_old_client: work.is_of_old_client().then_some(true),
                 replaces: self.replacement_mark(job, &work),
                 replaced: accepted.replaced,
                 moves: self.state.moves.get(&job).copied(),

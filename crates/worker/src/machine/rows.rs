@@ -11,7 +11,7 @@ use crate::state::{
     rows::{Ids, Place, RowJob},
 };
 use sealrun_protocol::{
-    JobId, RowName,
+    JobId, RowName, codec,
     job::{Request, State, Verdict},
     message::WorkerMessage,
     row::{MAX_ASKED, Names, Past, Rule},
@@ -23,51 +23,70 @@ const OTHER_SHEET: &str = "this row has been run in another sheet, or in another
 const OTHER_RERUN: &str = "another --again has given this row its new job; run the sheet without \
     --again to get that";
 const NO_FAILURE: &str = "only a job that has ended with no success is retried";
+const NO_FAILED_STEP: &str = "this step's job is open, or has not failed; once that has ended, run the \
+    sheet again, and add --again if a success is to be repeated";
+const OTHER_SOURCES: &str = "this step's job takes the files of other jobs than this machine names; run \
+    the sheet again, with --retry-failed if that job has failed, or with --again to repeat a success";
 
 impl<D: Disk> Worker<D> {
-    /// The alias or conflict that an earlier job of its row makes of a request.
+    /// The alias or conflict that an earlier job of its row makes of a request. A row that has a job
+    /// gets another only by naming it.
     pub(super) fn row_verdict(
         &mut self,
         request: &Request,
         grant: &Grant,
+        is_cancel: bool,
     ) -> Result<Option<Verdict>> {
         let Some(row) = request.row.as_ref().filter(|_| request.key.is_none()) else {
             return Ok(None);
         };
-        let (ids, contents) = (Ids::of(NameId::new(&grant.name), row), self.contents(request));
-        // A source's key may have come to name another job, and then it is other work.
+        let user = NameId::new(&grant.name);
+        let (ids, contents) = (Ids::of(user, row), self.contents(request));
+        let follows = row.rule.follows().map(|job| self.original(job)).transpose()?;
+        let old = self.row_job(follows.and_then(|job| self.state.rows.place_of(job)))?;
+        let old = old.filter(|it| it.user == user);
+        // A step's content holds the IDs of its sources, on which its user's machines may differ.
+        let counts = |it: &RowJob| request.sources.is_some() || it.has_any_of(contents);
         let mut earlier = |id: Option<RowName>| {
             let found = self.row_job(id.and_then(|id| self.state.rows.place(id)))?;
-            Result::Ok(found.filter(|it| it.contents.iter().any(|it| contents.contains(it))))
+            Result::Ok(found.filter(counts))
         };
         let (own, meant) = (earlier(Some(ids.own))?, earlier(Some(ids.meant))?);
         let (given, rerun) = (earlier(Some(ids.given))?, earlier(ids.step)?);
-        let retry = earlier(ids.retry)?;
+        let (retry, beside_old) =
+            (earlier(ids.retry)?, earlier(old.as_ref().map(|it| it.ids.own))?);
         // Unless the task has changed, `meant` numbers replicates better: it sees through spellings.
         let given = given.filter(|it| it.contents[1] != contents[1]);
+        let is_later = |it: &RowJob| old.as_ref().is_none_or(|old| it.number > old.number);
         let conflict = |with: &RowJob, why: &str| Verdict::Conflict(with.job, Some(why.into()));
-        let answering = match row.rule {
-            Rule::After(_) => return Ok(rerun.map(|it| conflict(&it, OTHER_RERUN))),
-            Rule::Retry(old) if !self.may_retry(old, grant)? => {
-                return Ok(Some(Verdict::Conflict(old, Some(NO_FAILURE.into()))));
+        let answering = match (row.rule, follows) {
+            (Rule::After(_), _) => {
+                let rival = own.filter(|it| it.ids.step.is_some() && is_later(it)).or(rerun);
+                return Ok(rival.map(|it| conflict(&it, OTHER_RERUN)));
             }
-            Rule::Retry(old) => {
-                let number = self.state.rows.place_of(old).map(|it| it.number);
-                own.filter(|it| Some(it.number) > number).or(retry)
+            (Rule::Retry(_), Some(old)) if !self.may_retry(old, grant)? => {
+                let why = if request.sources.is_some() { NO_FAILED_STEP } else { NO_FAILURE };
+                return Ok(Some(Verdict::Conflict(old, Some(why.into()))));
             }
-            Rule::Own => own,
-            Rule::Resume => own.or(meant).or(given),
-            Rule::First => match given.iter().chain(&meant).max_by_key(|it| it.number) {
+            (Rule::Retry(_), _) => own.filter(is_later).or(beside_old.filter(is_later)).or(retry),
+            (Rule::Own, _) => own,
+            (Rule::Resume, _) => own.or(meant).or(given),
+            (Rule::First, _) => match given.iter().chain(&meant).max_by_key(|it| it.number) {
                 Some(newest) if newest.ids.own != ids.own => {
                     return Ok(Some(conflict(newest, OTHER_SHEET)));
                 }
                 _ => own,
             },
         };
-        let Some(RowJob { job, .. }) = answering else { return Ok(None) };
-        Ok(Some(match self.reader_change(request, job)? {
-            None => Verdict::Alias(job),
-            why => Verdict::Conflict(job, why),
+        let Some(found) = answering else { return Ok(None) };
+        let is_open = self.state.jobs.get(&found.job).is_some_and(|it| !it.phase.is_final());
+        // A cancel stops the row's job, whichever sources its sender knows of.
+        if !(found.has_any_of(contents) || is_cancel && is_open || self.repeats(request, &found)?) {
+            return Ok(Some(conflict(&found, OTHER_SOURCES)));
+        }
+        Ok(Some(match self.reader_change(request, found.job)? {
+            None => Verdict::Alias(found.job),
+            why => Verdict::Conflict(found.job, why),
         }))
     }
 
@@ -166,6 +185,24 @@ impl<D: Disk> Worker<D> {
         let inputs = request.input_contents()[0];
         [&request.params, canonical.as_ref().unwrap_or(&request.params)]
             .map(|params| request.content_with(params, inputs).into())
+    }
+
+    /// Whether a step has the content of its row's job, once each alias among their sources is resolved.
+    fn repeats(&mut self, request: &Request, found: &RowJob) -> Result<bool> {
+        let Some(&known) = self.state.jobs.get(&found.job) else { return Ok(false) };
+        let first: Request = codec::decode(&self.accepted(found.job, known)?.request.body)?;
+        let (own, theirs) = (self.resolved(request.clone())?, self.resolved(first)?);
+        Ok(self.contents(&own).iter().any(|it| self.contents(&theirs).contains(it)))
+    }
+
+    /// Only this worker's own aliases are known here.
+    fn resolved(&mut self, mut request: Request) -> Result<Request> {
+        let Some(sources) = &mut request.sources else { return Ok(request) };
+        for source in sources.iter_mut().filter(|it| it.worker == request.worker) {
+            source.job = self.original(self.state.whole_id(source.job))?.short();
+        }
+        sources.sort_by(|a, b| a.files.cmp(&b.files));
+        Ok(request)
     }
 
     /// A repeat must not pass for a change of who may read the job.

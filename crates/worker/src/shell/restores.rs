@@ -1,8 +1,8 @@
 //! Notices that files from a backup have replaced the worker's, even under the same folder.
 //!
-//! A recent backup has a journal that a power cut could have left. A fleet's coordinator must tell
-//! the two apart, so it renews an [`Origin`] whenever its book has changed. That lies in the journal's
-//! folder, which can be restored by itself.
+//! A recent backup has a journal that a power cut could have left. To tell the two apart, a worker
+//! renews an [`Origin`] whenever it starts a reagent, or its book as a coordinator has changed. That lies
+//! in the journal's folder, which can be restored by itself.
 
 use sealrun_mirror::Origin;
 use sealrun_storage::on_thread;

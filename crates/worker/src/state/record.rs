@@ -434,6 +434,9 @@ pub struct SpentKey {
     /// No release up to 0.5.0 wrote this.
     #[n(14)]
     pub root: Option<job_key::Root>,
+    /// A client of 0.5.0 or older may have sent the job. No release up to 0.6.0 wrote this.
+    #[n(15)]
+    pub is_of_old_client: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

@@ -107,6 +107,10 @@ impl Rows {
 }
 
 impl RowJob {
+    pub fn has_any_of(&self, contents: [RowName; 2]) -> bool {
+        self.contents.iter().any(|it| contents.contains(it))
+    }
+
     fn all_ids(&self) -> impl Iterator<Item = RowName> + use<> {
         let Ids { given, meant, own, step, retry } = self.ids;
         [Hash(self.job.0).into(), given, meant, own].into_iter().chain(step).chain(retry)

@@ -192,6 +192,7 @@ impl Bench {
             plain_inputs: None,
             key_status: None,
             takes_trees: None,
+            cancelled_task: None,
             sheet: None,
             row: None,
             priority: None,

@@ -10,6 +10,7 @@ mod mailbox;
 mod packing;
 mod pauses;
 mod recovery;
+mod replacements;
 mod replies;
 mod retention;
 mod rows;

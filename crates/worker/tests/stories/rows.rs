@@ -5,6 +5,7 @@ use sealrun_protocol::{
     message::{ClientMessage, WorkerMessage},
     row::{MAX_ASKED, Names, Past, Row, Rule},
     signed::Signed,
+    source::Source,
 };
 
 fn names(row: u8, sheet: u8) -> Names {
@@ -174,5 +175,106 @@ fn the_oldest_rows_are_forgotten_and_none_takes_a_keys_place() {
         bench.pass(20 * DAY);
         assert_eq!(known(&mut bench), [&[false; 6][..], &[true; 4]].concat());
         bench.restart();
+    }
+}
+
+impl Bench {
+    fn step_request(&mut self, sheet: u8, rule: Rule, source: JobId) -> Signed {
+        self.request(OWNER, "take", |it| {
+            let files = [("source".to_string(), "stdout".to_string())].into();
+            it.params.insert("source".into(), Source::value("source", "stdout"));
+            it.sources = Some(vec![Source::new(it.worker, source, files)]);
+            it.row = Some(Row { names: names(1, sheet), rule }.into());
+        })
+    }
+
+    /// The worker's first answer.
+    fn step(&mut self, sheet: u8, rule: Rule, source: JobId) -> Result<JobId, JobId> {
+        let request = self.step_request(sheet, rule, source);
+        let job = self.submit(OWNER, &request);
+        match self.statements(job).remove(0).0 {
+            Verdict::Accepted => Ok(job),
+            Verdict::Alias(first) => Ok(first),
+            Verdict::Conflict(first, _) => Err(first),
+            other => panic!("the step is {other:?}"),
+        }
+    }
+
+    fn stop(&mut self, job: JobId) {
+        self.ask(OWNER, ClientMessage::CancelId(job));
+        assert_eq!(self.ending(job), (State::Cancelled, Some(false)));
+    }
+}
+
+/// Its jobs stay queued.
+fn with_sources() -> (Bench, [JobId; 3]) {
+    let mut bench = Bench::new();
+    bench.add_tasks(
+        "[tasks.take]\ncommand = [\"/bin/cat\", \"{source}\"]\nparams.source = { type = \"file\" }\n",
+    );
+    bench.command(sealrun_worker::Command::Pause { task: None }).unwrap().unwrap();
+    let sources = ["A", "B", "C"].map(|key| bench.keyed("echo", key));
+    let sources = sources.map(|it| bench.submit(OWNER, &it));
+    (bench, sources)
+}
+
+#[test]
+fn a_step_with_other_sources_gets_a_job_only_by_naming_its_last() {
+    let (mut bench, [a, b, c]) = with_sources();
+    let first = bench.step(1, Rule::First, a).unwrap();
+    for rule in [Rule::First, Rule::Own, Rule::Resume, Rule::Retry(first)] {
+        assert_eq!(bench.step(1, rule, b), Err(first));
+    }
+    bench.stop(first);
+    assert_eq!(bench.step(1, Rule::Own, b), Err(first));
+    let second = bench.step(1, Rule::Retry(first), b).unwrap();
+    assert_ne!(second, first);
+    for sheet in [1, 2] {
+        assert_eq!(bench.step(sheet, Rule::Retry(first), b), Ok(second));
+        assert_eq!(bench.step(sheet, Rule::Retry(first), c), Err(second));
+    }
+    assert_eq!(bench.step(1, Rule::Own, a), Err(second));
+}
+
+#[test]
+fn a_step_is_the_same_work_under_any_id_of_its_source() {
+    let (mut bench, [a, ..]) = with_sources();
+    let repeat = bench.keyed("echo", "A");
+    let alias = bench.submit(OWNER, &repeat);
+    let job = bench.step(1, Rule::First, alias).unwrap();
+    assert_eq!(bench.step(1, Rule::First, a), Ok(job));
+}
+
+#[test]
+fn a_cancel_stops_a_steps_job_whichever_sources_it_names() {
+    let (mut bench, [a, b, _]) = with_sources();
+    let job = bench.step(1, Rule::First, a).unwrap();
+    let cancel = bench.step_request(1, Rule::First, b);
+    bench.ask(OWNER, ClientMessage::Cancel(cancel));
+    assert_eq!(bench.ending(job), (State::Cancelled, Some(false)));
+}
+
+#[test]
+fn an_edited_sheets_retry_gets_the_later_job_of_the_sheet_that_failed() {
+    let (mut bench, [a, b, _]) = with_sources();
+    let first = bench.step(1, Rule::First, a).unwrap();
+    bench.stop(first);
+    let second = bench.step(1, Rule::After(Some(first)), b).unwrap();
+    assert_eq!(bench.step(2, Rule::Retry(first), b), Ok(second));
+}
+
+#[test]
+fn reruns_that_name_a_job_in_different_ways_make_one() {
+    for winner in 0..3 {
+        let mut bench = Bench::new();
+        let first = bench.row(names(1, 1), Rule::First).unwrap();
+        let repeat = bench.row_request(OWNER, names(1, 1), Rule::First);
+        let mut ways = [Some(first), Some(bench.submit(OWNER, &repeat)), None];
+        ways.swap(0, winner);
+        let second = bench.row(names(1, 1), Rule::After(ways[0])).unwrap();
+        for way in ways {
+            assert_eq!(bench.row(names(1, 1), Rule::After(way)), Err(second));
+        }
+        assert_eq!(bench.spawned, [first, second]);
     }
 }

@@ -18,7 +18,9 @@ const NEW: usize = 2;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn reagent(bench: &mut Bench, user: usize, replaces: Option<Replaces>) -> Signed {
-    bench.request(user, "sequence", |it| (it.key, it.replaces) = (Some("FC1".into()), replaces))
+    bench.request(user, "sequence", |it| {
+        (it.key, it.replaces, it.takes_trees) = (Some("FC1".into()), replaces, Some(true))
+    })
 }
 
 /// Returns the job, and what replaces it.

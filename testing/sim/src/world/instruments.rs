@@ -264,6 +264,7 @@ pub fn keyed_request(
         plain_inputs: None,
         key_status: None,
         takes_trees: card.knows_trees,
+        cancelled_task: None,
         sheet: None,
         priority: None,
         replaces: None,

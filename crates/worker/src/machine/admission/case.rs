@@ -66,14 +66,14 @@ impl<D: Disk> Worker<D> {
         let keyed = grant.as_ref().zip(request.key.as_ref());
         let scope = match inherited.as_ref().is_some_and(|it| it.is_shared) {
             true => Some(KeyScope::Worker),
-            false => keyed.map(|(grant, _)| self.scope_for(grant, request.task())),
+            false => keyed.map(|(grant, _)| self.scope_for(grant, self.task_of_key(request))),
         };
         let id = grant.as_ref().map_or(request.grant, |grant| grant.id);
         let head = Head { job, grant: id, deadline_ms: request.deadline_ms };
 
         let by_row = match &grant {
             Some(grant) if grant.live && self.too_late(job, request, None).is_none() => {
-                self.row_verdict(request, grant)?
+                self.row_verdict(request, grant, cancel)?
             }
             _ => None,
         };
@@ -100,7 +100,16 @@ impl<D: Disk> Worker<D> {
         grant: &Grant,
     ) -> Result<Option<Spent>> {
         let Some(key) = &request.key else { return Ok(None) };
-        self.spent(grant, key, request.task(), Some(job))
+        self.spent(grant, key, self.task_of_key(request), Some(job))
+    }
+
+    /// A cancel by key counts as its task's only if that has never consumed anything.
+    fn task_of_key<'a>(&self, request: &'a Request) -> Option<&'a str> {
+        let is_analysis = |task: &&str| {
+            self.config.tasks.get(task).is_some_and(|it| !it.require_key)
+                && !self.state.once_keyed.contains(*task)
+        };
+        request.task().or(request.cancelled_task.as_deref().filter(is_analysis))
     }
 
     /// The answer to a request that the journal may once have had, and can no longer record.

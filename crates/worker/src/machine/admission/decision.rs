@@ -13,6 +13,8 @@ use sealrun_storage::Disk;
 const SPARE_STEP_BYTES: usize = 256 << 10;
 
 const UNGRANTED: &str = "the grant that this request names was revoked or replaced";
+const OLD_COORDINATOR: &str = "the fleet's coordinator runs release 0.5.0 or older, and must be \
+    upgraded before a reagent's job can be replaced";
 
 pub enum Decision {
     Accept {
@@ -66,9 +68,13 @@ impl<D: Disk> Worker<D> {
         let would_accept = matches!(decision, Decision::Accept { .. }) && is_ready;
         let is_claimed = (would_accept || is_misspelt) && case.scope == Some(KeyScope::Worker);
         let consumed = request.key.as_ref().filter(|_| is_claimed);
-        let decision = match consumed.map_or(Ruling::Open, |key| self.ruling(key, would_accept)) {
+        let ruling = consumed.map(|key| self.ruling(key, would_accept, request.replaced()));
+        let decision = match ruling.unwrap_or(Ruling::Open) {
             Ruling::Open => decision,
             Ruling::Lost(name, worker) => Decision::Settle(Verdict::Claimed(name, worker)),
+            Ruling::Unrecorded(job) => {
+                Decision::Settle(Verdict::Conflict(job, Some(OLD_COORDINATOR.into())))
+            }
             Ruling::Unclaimed => return Ok(None),
         };
         if self.awaits_left_cancels(&decision, is_spared, case, request) {

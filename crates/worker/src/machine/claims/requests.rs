@@ -18,13 +18,24 @@ pub enum Ruling {
     Open,
     /// To the worker with this name and address.
     Lost(String, Address),
+    /// It is to replace this job, and the coordinator cannot record that.
+    Unrecorded(JobId),
     Unclaimed,
 }
 
 impl<D: Disk> Worker<D> {
     /// For a key that would be spent for the whole worker. After [`Ruling::Open`], accept the request
     /// if `would_accept`.
-    pub(in crate::machine) fn ruling(&mut self, key: &str, would_accept: bool) -> Ruling {
+    pub(in crate::machine) fn ruling(
+        &mut self,
+        key: &str,
+        would_accept: bool,
+        replaced: Option<JobId>,
+    ) -> Ruling {
+        let unrecorded = replaced.filter(|_| {
+            would_accept
+                && self.claims.as_ref().is_some_and(|it| !it.claimant.records_replacements())
+        });
         let is_alone = self.config.fleet.is_none() || self.is_left_out();
         let verdict = self.claims.as_mut().and_then(|claims| claims.parked.verdict.as_mut());
         match verdict.filter(|verdict| verdict.key == Family::of(key)) {
@@ -35,6 +46,7 @@ impl<D: Disk> Worker<D> {
             Some(&mut Verdict { rival: Some(rival), .. }) => {
                 Ruling::Lost(self.name_in_fleet(rival), rival)
             }
+            Some(_) if let Some(job) = unrecorded => Ruling::Unrecorded(job),
             Some(verdict) => {
                 verdict.is_used |= would_accept;
                 Ruling::Open

@@ -272,6 +272,8 @@ impl<D: Disk> Worker<D> {
             may_follow_a_run: used.may_follow_a_run(),
             is_reagent: self.is_shared(used)
                 || used.work.task().into_iter().chain([next_task]).any(was_keyed),
+            has_other_task: used.work.task() != Some(next_task),
+            may_move_unasked: used.work.is_of_old_client() && self.config.fleet.is_none(),
         })
     }
 

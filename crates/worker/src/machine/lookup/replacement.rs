@@ -5,6 +5,10 @@ use sealrun_protocol::{
     job::{KeyScope, Replaces, State, Summary},
 };
 
+/// The key must go on naming that task, in case the task gains `require_key`.
+const OTHER_TASK: &str =
+    "a job of another task may have run with this key, which stays that task's; choose a new key";
+
 /// The user's job that has the key.
 pub struct Holder {
     pub job: JobId,
@@ -19,6 +23,10 @@ pub struct Holder {
     pub may_follow_a_run: bool,
     /// Its key has ever named something consumed, or would for the new job.
     pub is_reagent: bool,
+    /// The new job has another task than this one.
+    pub has_other_task: bool,
+    /// Its client takes "never started" for final, and no coordinator would stop it elsewhere.
+    pub may_move_unasked: bool,
 }
 
 pub enum Ruling {
@@ -55,12 +63,21 @@ impl Holder {
             Some(false) if asked.moves() != self.moves => {
                 "its reagent has since been taken to another worker; if it is back unused, say `again` (--again) too"
             }
+            Some(false)
+                if self.is_reagent
+                    && self.may_move_unasked
+                    && !matches!(asked, Replaces::Back(..)) =>
+            {
+                "release 0.5.0 or older sent that job, and would take its reagent to another worker unasked; once all your machines are upgraded, say `again` (--again) too"
+            }
+            Some(false) if self.has_other_task && self.may_follow_a_run => OTHER_TASK,
             Some(false) if is_vouched_for => return Ruling::Replace,
             Some(false) => "another job may have used that job's reagent, so it cannot be replaced",
             _ if self.is_reagent => "that job may have used a reagent, so it cannot be replaced",
             _ if summary.state == State::Succeeded => {
                 "that job succeeded, so it cannot be replaced"
             }
+            _ if self.has_other_task => OTHER_TASK,
             _ => return Ruling::Replace,
         })
     }

@@ -55,6 +55,14 @@ impl Work {
         }
     }
 
+    /// Whether a client of 0.5.0 or older may have sent it. A cancel by key does not show that.
+    pub fn is_of_old_client(&self) -> bool {
+        match self {
+            Self::Whole(request, _) => request.task().is_some() && request.takes_trees.is_none(),
+            Self::Digests(spent) => spent.is_of_old_client == Some(true),
+        }
+    }
+
     pub fn is_cancel(&self) -> bool {
         self.action() == Some(&Action::CancelKey)
     }

@@ -208,7 +208,11 @@ impl<D: Disk> Worker<D> {
 
     pub(in crate::machine) fn execute(&mut self, permit: StartPermit) -> Result {
         match self.executor {
-            Executor::Runner => self.effects.push_back(Effect::Launch(permit)),
+            Executor::Runner => {
+                // A backup from before a reagent's start must show, even if it is written in place.
+                let renews = self.consumes(permit.job()).then_some(Effect::RenewOrigin);
+                self.effects.extend([Effect::Launch(permit)].into_iter().chain(renews));
+            }
             Executor::Members(_) => {
                 let (work, tick) = (self.work_of(permit.job())?, self.now.tick);
                 self.executor.tell(|it| it.launch(permit, work, tick));

@@ -343,6 +343,7 @@ fn the_card_of_a_replaced_key_does_not_hide_a_grant() -> Result<()> {
             fleet,
             knows_rows: None,
             knows_trees: None,
+            takes_cancelled_tasks: None,
             list_key: None,
             hides_keys: None,
             pool: None,
