@@ -1,8 +1,13 @@
 //! A list of specs as a sample sheet, which can be run again and repeats nothing.
 
-use sealrun_client::{Client, Error, Replace, Result, Spec};
+use std::collections::{BTreeMap, BTreeSet};
+
+use sealrun_client::{Client, Error, Replace, Result, Spec, Worker};
 use sealrun_protocol::JobId;
-use sealrun_sheet::{Attempt, Failures, Job, Rerun, Series};
+use sealrun_sheet::{Attempt, Catalogue, Failures, Known, Problem, Rerun, Series};
+
+/// How many problems an error lists.
+const SHOWN: usize = 20;
 
 /// Gives each spec without a key its row. The inner error is why the sheet cannot begin.
 pub async fn begin(
@@ -18,13 +23,19 @@ pub async fn begin(
     }
     // All that can stop a run must be found before it is recorded.
     client.rehearse(specs.clone()).await?;
-    let (works, mut jobs) = (client.identify(specs.clone().into_iter()).await?, Vec::new());
-    for (index, (spec, work)) in specs.iter().zip(&works).enumerate() {
-        let Spec { worker, task, key, params, .. } = spec.clone();
-        let (address, files) = (client.find_worker(&worker).await?, Vec::new());
-        let (cells, meaning) = work.map(|it| (it.spellings[1], it.meaning)).unwrap_or_default();
-        let (row, priority) = (index + 1, Some(spec.priority));
-        jobs.push(Job { row, worker, address, task, key, params, files, priority, meaning, cells });
+    let mut jobs =
+        match sealrun_sheet::check_specs(client, &specs, &catalogue(client, &specs).await?).await {
+            Ok(checked) => checked.jobs,
+            Err(problems) => {
+                return Ok(Err(Vec::from_iter(
+                    problems.iter().take(SHOWN).map(Problem::to_string),
+                )
+                .join("; ")));
+            }
+        };
+    let works = client.identify(specs.clone().into_iter()).await?;
+    for (job, work) in jobs.iter_mut().zip(&works) {
+        (job.cells, job.meaning) = work.map(|it| (it.spellings[1], it.meaning)).unwrap_or_default();
     }
     let mut attempt = Attempt::new(&jobs, &works, rerun);
     attempt.failures = retry_failed.then(Failures::default);
@@ -39,6 +50,18 @@ pub async fn begin(
     };
     let specs = specs.into_iter().enumerate().map(mark).collect();
     Ok(Ok((series, specs)))
+}
+
+async fn catalogue(client: &Client, specs: &[Spec]) -> Result<Catalogue> {
+    let (mut wanted, mut catalogue) = (BTreeMap::<&str, BTreeSet<&str>>::new(), Catalogue::new());
+    for spec in specs {
+        wanted.entry(&spec.worker).or_default().insert(&spec.task);
+    }
+    for (name, tasks) in wanted {
+        let Worker { address, tasks, .. } = client.worker_for(name, &Vec::from_iter(tasks)).await?;
+        catalogue.insert(name.into(), Ok(Known { address, tasks }));
+    }
+    Ok(catalogue)
 }
 
 /// Waits for the end of every job, after which the sheet may be run anew.

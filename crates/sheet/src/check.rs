@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Component, Path, PathBuf};
 
 use sealrun_archive::Inputs;
-use sealrun_client::FileUrl;
+use sealrun_client::{FileUrl, Spec};
 use sealrun_protocol::job::{Params, Priority};
 use sealrun_protocol::job_key::{self, BadKey, Case, form};
 use sealrun_protocol::message::{ParamInfo, TaskInfo};
-use sealrun_protocol::param::{items, list};
+use sealrun_protocol::param::{items, list, name_of};
 use sealrun_protocol::{Address, Hash};
 
 use super::columns::{is_alike, plain};
@@ -48,6 +48,27 @@ struct Checker<'a> {
     pointed: Vec<Problem>,
 }
 
+/// Rows that have each been checked alone.
+#[derive(Default)]
+pub struct Fitted {
+    pub checked: Checked,
+    pub problems: Vec<Problem>,
+    /// Whether each job's task needs a key.
+    are_reagents: Vec<bool>,
+}
+
+impl Fitted {
+    /// Compares the rows' keys, if nothing else is wrong.
+    pub fn finish(self) -> Result<Checked, Vec<Problem>> {
+        let Self { mut checked, mut problems, are_reagents } = self;
+        if problems.is_empty() {
+            (problems, checked.repeats) = repeated_keys(&checked.jobs, &are_reagents);
+            checked.unless_spent.extend(refused_keys(&checked.jobs, &are_reagents));
+        }
+        if problems.is_empty() { Ok(checked) } else { Err(problems) }
+    }
+}
+
 /// Respells each row's parameters as its task does, so that every way of saving a sheet gives
 /// the same jobs. The paths of input files are relative to `dir`.
 pub fn check(
@@ -56,59 +77,116 @@ pub fn check(
     columns: &Columns,
     dir: &Path,
 ) -> Result<Checked, Vec<Problem>> {
+    fit(rows, catalogue, columns, dir).finish()
+}
+
+/// A row whose task is gone keeps its cells as they are.
+pub fn fit(rows: Vec<Row>, catalogue: &Catalogue, columns: &Columns, dir: &Path) -> Fitted {
     let (checked, problems, has_decimal_commas, pointed) = Default::default();
     let headings =
         HashSet::<&String>::from_iter(rows.iter().flat_map(|row| &row.cells).map(|it| &it.heading));
     let headings = headings.into_iter().cloned().collect();
     let mut checker =
         Checker { columns, dir, headings, checked, problems, has_decimal_commas, pointed };
-    let mut places = Vec::new();
+    let mut are_reagents = Vec::new();
     for row in rows {
-        match find_task(&row.worker, &catalogue[&row.worker], &row.task) {
-            Ok((worker, task)) => {
-                checker.problems.extend(check_key(&row, task));
-                if row.is_key_missing {
-                    let why = "it comes from a cell such as NA, which programs write for an empty \
-                               one; fill or empty that cell, unless this row has run before";
-                    let index = checker.checked.jobs.len();
-                    checker
-                        .checked
-                        .unless_spent
-                        .push((index, Problem::in_cell(row.number, "key", why)));
-                }
-                let (params, priority) = checker.fit_params(&row, task);
-                let cells = Vec::from_iter(row.cells.iter().map(|it| (&it.heading, &it.value)));
-                let cells = digest("sealrun/1/sheet/cells", worker, task, cells);
-                let Row { number, worker: name, task: task_name, key, .. } = row;
-                checker.checked.jobs.push(Job {
-                    row: number,
-                    worker: name,
-                    address: worker,
-                    task: task_name,
-                    key,
-                    files: task
-                        .params
-                        .iter()
-                        .filter(|it| it.kind == "file")
-                        .flat_map(|it| items(&params, &it.name).map(|(_, path)| path.clone()))
-                        .collect(),
-                    meaning: meaning(worker, task, &params),
-                    cells,
-                    priority,
-                    params,
-                });
-                places.push((worker, task));
+        let known = &catalogue[&row.worker];
+        let task = find_task(&row.worker, known, &row.task).map(|(_, task)| task);
+        let problem = |(column, why)| Problem::in_cell(row.number, column, why);
+        let task = task.map_err(|it| checker.problems.push(problem(it))).ok();
+        let &Ok(Known { address, .. }) = known else { continue };
+        let (params, priority) = match task {
+            Some(task) => {
+                checker.problems.extend(check_key(row.number, row.key.as_deref(), task));
+                checker.fit_params(&row, task)
             }
-            Err((column, why)) => checker.problems.push(Problem::in_cell(row.number, column, why)),
+            None => {
+                let cells =
+                    row.cells.iter().map(|it| Some((it.heading.clone(), it.value.clone().ok()?)));
+                (cells.flatten().collect(), row.priority)
+            }
+        };
+        if row.is_key_missing {
+            let why = "it comes from a cell such as NA, which programs write for an empty \
+                       one; fill or empty that cell, unless this row has run before";
+            let index = checker.checked.jobs.len();
+            checker.checked.unless_spent.push((index, Problem::in_cell(row.number, "key", why)));
         }
+        let cells = Vec::from_iter(row.cells.iter().map(|it| (&it.heading, &it.value)));
+        let cells = digest("sealrun/1/sheet/cells", address, &row.task, cells);
+        let files = task.iter().flat_map(|it| &it.params).filter(|it| it.kind == "file");
+        let files = files.flat_map(|it| items(&params, &it.name).map(|(_, path)| path.clone()));
+        checker.checked.jobs.push(Job {
+            row: row.number,
+            worker: row.worker,
+            address,
+            task: row.task,
+            key: row.key,
+            files: files.collect(),
+            meaning: task.map_or(cells, |task| meaning(address, task, &params)),
+            cells,
+            priority,
+            params,
+        });
+        are_reagents.push(task.is_some_and(|it| it.require_key));
     }
-    let Checker { mut checked, mut problems, has_decimal_commas, pointed, .. } = checker;
+    let Checker { checked, mut problems, has_decimal_commas, pointed, .. } = checker;
     problems.extend(pointed.into_iter().filter(|_| has_decimal_commas));
-    if problems.is_empty() {
-        (problems, checked.repeats) = repeated_keys(&checked.jobs, &places);
-        checked.unless_spent.extend(refused_keys(&checked.jobs, &places));
+    Fitted { checked, problems, are_reagents }
+}
+
+/// Like [`fit`], for a program's values. Those are sent as they are, since another spelling would give
+/// a row without a key another name. Their files are left to [`sealrun_client::Client::rehearse`].
+pub fn fit_specs(specs: &[Spec], catalogue: &Catalogue) -> Fitted {
+    let mut fitted = Fitted::default();
+    for (row, spec) in (1..).zip(specs) {
+        let known = &catalogue[&spec.worker];
+        let task = find_task(&spec.worker, known, &spec.task).map(|(_, task)| task);
+        let problem = |(column, why)| Problem::in_cell(row, column, why);
+        let task = task.map_err(|it| fitted.problems.push(problem(it))).ok();
+        let &Ok(Known { address, .. }) = known else { continue };
+        let mut values = spec.params.clone();
+        if let Some(task) = task {
+            fitted.problems.extend(check_key(row, spec.key.as_deref(), task));
+            values = check_spec(spec, task, |name, why| {
+                fitted.problems.push(Problem::in_cell(row, name, why))
+            });
+        }
+        let cells = digest("sealrun/1/sheet/cells", address, &spec.task, &values);
+        let Spec { worker, task: name, key, params, priority, .. } = spec.clone();
+        let meaning = task.map_or(cells, |task| meaning(address, task, &values));
+        let (files, priority) = (Vec::new(), Some(priority));
+        let job =
+            Job { row, worker, address, task: name, key, params, files, priority, meaning, cells };
+        fitted.checked.jobs.push(job);
+        fitted.are_reagents.push(task.is_some_and(|it| it.require_key));
     }
-    if problems.is_empty() { Ok(checked) } else { Err(problems) }
+    fitted
+}
+
+/// Returns its values in a sheet's spelling.
+fn check_spec(spec: &Spec, task: &TaskInfo, mut report: impl FnMut(&str, String)) -> Params {
+    let mut values = Params::new();
+    for (name, value) in &spec.params {
+        let Some(param) = task.params.iter().find(|it| it.name == name_of(name)) else {
+            let names = listed(task.params.iter().map(|param| &param.name));
+            report(name, format!("the task {} has no such parameter; it has {names}", task.name));
+            continue;
+        };
+        // The client takes `151.0` for a whole number.
+        let sent = value.strip_suffix(".0").filter(|_| param.kind == "int").unwrap_or(value);
+        if param.kind != "file"
+            && let Err(why) = sealrun_protocol::param::check_value(param, sent)
+        {
+            report(name, why.to_string());
+        }
+        values.insert(name.clone(), respell(&param.kind, value));
+    }
+    let is_unset = |it: &&ParamInfo| is_needed(it) && items(&values, &it.name).next().is_none();
+    for param in task.params.iter().filter(is_unset) {
+        report(&param.name, format!("the task {} needs a value here", task.name));
+    }
+    values
 }
 
 /// An error comes with the column that it is about.
@@ -134,30 +212,22 @@ fn meaning(worker: Address, task: &TaskInfo, params: &Params) -> Hash {
     };
     let values =
         task.params.iter().zip(with_defaults(params, task)).map(|it| (&it.0.name, value(it)));
-    digest("sealrun/1/sheet/meaning", worker, task, Vec::from_iter(values))
+    digest("sealrun/1/sheet/meaning", worker, &task.name, Vec::from_iter(values))
 }
 
-fn digest(
-    label: &'static str,
-    worker: Address,
-    task: &TaskInfo,
-    values: impl serde::Serialize,
-) -> Hash {
-    Hash::labelled(
-        label,
-        &[&worker.0, serde_json::json!([task.name, values]).to_string().as_bytes()],
-    )
+fn digest(label: &'static str, worker: Address, task: &str, values: impl serde::Serialize) -> Hash {
+    Hash::labelled(label, &[&worker.0, serde_json::json!([task, values]).to_string().as_bytes()])
 }
 
-fn check_key(row: &Row, task: &TaskInfo) -> Option<Problem> {
-    let message = match row.key.as_deref() {
+fn check_key(row: usize, key: Option<&str>, task: &TaskInfo) -> Option<Problem> {
+    let message = match key {
         None if task.require_key => format!("the task {} needs a key", task.name),
         Some(key) if job_key::is_rounded(key) => BadKey::Rounded(key.into()).to_string(),
         Some(key) if let Err(why @ BadKey::TooLong) = job_key::check(key) => why.to_string(),
         Some("") => "a key cannot be empty; leave it out, or give one".into(),
         _ => return None,
     };
-    Some(Problem::in_cell(row.number, "key", message))
+    Some(Problem::in_cell(row, "key", message))
 }
 
 impl Checker<'_> {
@@ -206,6 +276,16 @@ impl Checker<'_> {
         let unset = Vec::from_iter(
             task.params.iter().filter(|it| items(&params, &it.name).next().is_none()),
         );
+        for heading in row.overridden.iter().filter(|it| !columns.names(it)) {
+            if let Some(param) = unset.iter().find(|it| it.name == *heading) {
+                let why = format!(
+                    "an option gives a parameter of nearly this name, so this column would be lost; \
+                     add --column {0}={0} or --ignore-column {0}",
+                    param.name
+                );
+                report(heading, why);
+            }
+        }
         // Any column may be meant for it, and a reagent gets no second try.
         let has_column =
             |name| columns.is_mapped(name) || self.headings.iter().any(|it| is_alike(it, name));
@@ -333,12 +413,12 @@ fn check_value(param: &ParamInfo, value: &str, dir: &Path) -> Result<(), String>
 
 /// The worker would run the first of two such rows before it refused the second.
 /// Returns the rows that give a key to other work, and how many repeat a key at all.
-fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>, usize) {
+fn repeated_keys(jobs: &[Job], are_reagents: &[bool]) -> (Vec<Problem>, usize) {
     let (mut firsts, mut problems, mut repeats) = (HashMap::new(), Vec::new(), 0);
-    for (job, &(worker, task)) in jobs.iter().zip(places) {
-        let Some(key) = &job.key else { continue };
+    for (job, &is_reagent) in jobs.iter().zip(are_reagents) {
+        let (Some(key), worker) = (&job.key, job.address) else { continue };
         // Letter case is folded only between tasks that both need a key.
-        let cases = [Case::Kept, Case::Folded].into_iter().take(1 + usize::from(task.require_key));
+        let cases = [Case::Kept, Case::Folded].into_iter().take(1 + usize::from(is_reagent));
         let found = cases.map(|case| *firsts.entry((worker, case, form(key, case))).or_insert(job));
         let earlier = Vec::from_iter(found.filter(|first| first.row != job.row));
         repeats += usize::from(!earlier.is_empty());
@@ -351,11 +431,11 @@ fn repeated_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> (Vec<Problem>
 }
 
 /// The keys that a worker would refuse as new ones.
-fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Problem)> {
+fn refused_keys(jobs: &[Job], are_reagents: &[bool]) -> Vec<(usize, Problem)> {
     let (mut reagents, mut faults) = (HashMap::new(), Vec::new());
-    for (index, (job, &(worker, task))) in jobs.iter().zip(places).enumerate() {
-        let Some(key) = &job.key else { continue };
-        let numbers = |()| if task.require_key { job_key::check_numbers(key) } else { Ok(()) };
+    for (index, (job, &is_reagent)) in jobs.iter().zip(are_reagents).enumerate() {
+        let (Some(key), worker) = (&job.key, job.address) else { continue };
+        let numbers = |()| if is_reagent { job_key::check_numbers(key) } else { Ok(()) };
         if let Err(why) = job_key::check(key).and_then(numbers) {
             faults.push((index, why.to_string()));
         } else if key.contains("=\"") {
@@ -363,7 +443,7 @@ fn refused_keys(jobs: &[Job], places: &[(Address, &TaskInfo)]) -> Vec<(usize, Pr
                 index,
                 format!("a spreadsheet would save {key} as its bare value; write that"),
             ));
-        } else if task.require_key {
+        } else if is_reagent {
             reagents.entry((worker, form(key, Case::Folded))).or_insert(index);
             let like = |key: &String| reagents.get(&(worker, form(key, Case::Folded))).copied();
             let Some(earlier) = job_key::lookalikes(key).iter().find_map(like) else { continue };

@@ -133,7 +133,9 @@ impl Columns {
         let worker = field("worker", &mut line.worker, self.worker.as_ref())?;
         let task = field("task", &mut line.task, self.task.as_ref())?;
         let key = field("key", &mut line.key, key.as_ref())?;
-        line.others.retain(|cell| !is_ignored(cell) && !self.is_mapped(&cell.heading));
+        line.others.retain(|cell| !is_ignored(cell));
+        let overridden = line.others.extract_if(.., |cell| self.is_mapped(&cell.heading));
+        let overridden = overridden.map(|cell| cell.heading).collect();
         params.append(&mut line.others);
         let (worker, task) =
             (worker.ok_or_else(|| empty("worker"))?, task.ok_or_else(|| empty("task"))?);
@@ -147,6 +149,7 @@ impl Columns {
             is_key_missing,
             priority,
             cells: params,
+            overridden,
             has_semicolons,
         })
     }

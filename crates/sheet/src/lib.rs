@@ -9,6 +9,7 @@ mod columns;
 mod header;
 mod json_lines;
 mod series;
+mod spent;
 mod table;
 
 use std::fmt;
@@ -24,6 +25,7 @@ pub use columns::Columns;
 use columns::{Cell, Line};
 use header::{Table, Wanted};
 pub use series::{Attempt, Failures, Rerun, SentRows, Series, row_names};
+pub use spent::{check_rows, check_specs};
 
 /// A file that shows no header this early is refused without reading on.
 const HEAD_BYTES: u64 = 1 << 20;
@@ -60,6 +62,8 @@ pub struct Row {
     priority: Option<Priority>,
     /// Those that may be parameters.
     cells: Vec<Cell>,
+    /// The headings of its cells in whose place an option gives a value.
+    overridden: Vec<String>,
     /// Spreadsheets separate cells with these where the comma is the decimal mark.
     has_semicolons: bool,
 }

@@ -6,7 +6,11 @@ use futures_util::{Stream, StreamExt, future::OptionFuture, stream};
 use sealrun_archive::Error;
 use sealrun_protocol::{BlobId, JobId, job::Blob, message::ClientMessage};
 use sealrun_transfer::Task;
-use std::{collections::VecDeque, path::Path, time::Duration};
+use std::{
+    collections::VecDeque,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until},
@@ -21,7 +25,14 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// See [`Client::head_start`]. Dropping it stops it, and leaves what it fetched for a later `fetch`.
 #[must_use]
 pub struct HeadStart {
-    _task: Task,
+    task: Task,
+    dir: PathBuf,
+}
+
+impl HeadStart {
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
 }
 
 /// What one head start has begun to pull.
@@ -41,7 +52,16 @@ impl Client {
     /// It changes only how long that takes: no file gets its name before the outcome vouches for it.
     pub fn head_start(&self, id: JobId, dir: &Path) -> HeadStart {
         let (client, dir, _inside) = (self.clone(), dir.to_owned(), self.0.runtime.enter());
-        HeadStart { _task: Task::spawn(async move { client.pull_early(id, &dir).await }) }
+        HeadStart {
+            dir: dir.clone(),
+            task: Task::spawn(async move { client.pull_early(id, &dir).await }),
+        }
+    }
+
+    /// For a job whose result is saved in another folder after all.
+    pub async fn discard_head_start(&self, HeadStart { task, dir }: HeadStart, job: JobId) {
+        drop(task);
+        self.0.transfers.discard_early(job, &dir).await;
     }
 
     /// Gives each followed job once, when its output has begun to leave its worker. A caller with

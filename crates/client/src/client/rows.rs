@@ -1,10 +1,11 @@
-//! What the workers and the home know of sheets' rows without keys.
+//! What the workers and the home know of sheets' rows.
 
-use super::{Client, store::Transaction};
-use crate::{Error, Result, core::RowBook};
+use super::{Client, cancels::LOOKUPS_AT_ONCE, store::Transaction};
+use crate::{Error, JobState, Result, core::RowBook};
 use futures_util::{StreamExt, future::join_all, stream};
 use sealrun_protocol::{
     Address, Hash, JobId, Now, Rng,
+    job_key::{Case, fold},
     message::{ClientMessage, WorkerMessage},
     row::{MAX_ASKED, Names, Past},
 };
@@ -34,6 +35,24 @@ impl Client {
         let asked =
             by_worker.iter().map(|(worker, rows)| self.ask_worker_about_rows(*worker, rows));
         join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// For each worker's name and key, whether a request with it would only meet an earlier job.
+    pub async fn are_spent(&self, keys: Vec<(String, String)>) -> Vec<Result<bool>> {
+        let look_up = |(worker, key): (String, String)| async move {
+            // `40.000` also leads to the job of `40`.
+            let is_same = |own: &String| fold(own, Case::Folded) == fold(&key, Case::Folded);
+            let job = async { self.job(self.resolve(&format!("{worker}/{key}")).await?).await };
+            match job.await {
+                Ok(job) => {
+                    Ok(job.state != JobState::Refused && job.key.as_ref().is_none_or(is_same))
+                }
+                Err(Error::KeyHeld { .. }) => Ok(true),
+                Err(Error::NoSuchKey(_)) => Ok(false),
+                Err(error) => Err(error),
+            }
+        };
+        stream::iter(keys).map(look_up).buffered(LOOKUPS_AT_ONCE).collect().await
     }
 
     /// See [`Transaction::row_book`].

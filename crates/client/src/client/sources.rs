@@ -5,6 +5,7 @@ use crate::{Error, JobState, Result, core::Draft};
 use futures_util::{StreamExt, stream};
 use sealrun_protocol::{
     Address, JobId,
+    job::Request,
     job_key::{Case, form},
     message::{ClientMessage, WorkerMessage},
     source::{self, Source},
@@ -115,16 +116,27 @@ impl Client {
         false
     }
 
-    /// A left request may turn out to repeat another job. A step that named it goes on doing so, or
-    /// its own repeat would be other work.
+    /// A left request may turn out to repeat another job, or be followed by a twin that lasts longer. A
+    /// step that named it goes on doing so, or its own repeat would be other work.
     pub(super) async fn keep_earlier_names(&self, draft: &mut Draft) -> Result<()> {
         let Some(mut sources) = draft.sources.take() else { return Ok(()) };
-        let tags = Vec::from_iter(draft.tags());
+        let (tags, action, params) =
+            (Vec::from_iter(draft.tags()), draft.action.clone(), draft.params.clone());
         let renamed = self.look(move |transaction| {
             tags.iter().try_for_each(|&tag| transaction.recall_tagged(tag))?;
             let mut left = BTreeMap::new();
             let state = transaction.state();
-            for (_, entry) in tags.iter().flat_map(|&tag| state.core.book().tagged(tag)) {
+            let book = state.core.book();
+            let mut earlier = Vec::from_iter(tags.iter().flat_map(|&tag| book.tagged(tag)));
+            // A step with no name is known only by its work.
+            if tags.is_empty() && sources.iter().any(|it| it.due_ms.is_some()) {
+                let is_like = |it: &Request| it.action == action && *it.all_params() == params;
+                let open = book.jobs().into_iter().filter(|(_, it)| it.is_open());
+                earlier.extend(
+                    open.filter(|(_, it)| it.request.as_ref().is_some_and(|it| is_like(&it.0))),
+                );
+            }
+            for (_, entry) in earlier {
                 let request = entry.request.as_ref().filter(|_| !entry.is_turned_away());
                 let named = request.and_then(|it| it.0.sources.as_deref()).unwrap_or_default();
                 left.extend(named.iter().filter_map(|it| Some((it.job.short(), it.due_ms?))));
@@ -138,7 +150,10 @@ impl Client {
                 transaction.recall_key(source.worker, &key)?;
                 let state = transaction.state();
                 let keyed = state.core.book().keyed(source.worker, &key);
-                let aliases = keyed.filter(|(_, entry)| entry.alias() == Some(source.job));
+                let twins = state.core.book().with_twins(source.job);
+                let aliases = keyed.filter(|(id, entry)| {
+                    entry.alias() == Some(source.job) || twins.contains(id) && !entry.cancel
+                });
                 let named =
                     aliases.filter_map(|(id, _)| Some((id, *left.get(&id.short())?))).last();
                 if let Some((alias, due_ms)) = named {

@@ -200,6 +200,8 @@ impl Series {
         }
         let mut has_retries = false;
         for (row, ran) in kept.iter_mut().enumerate() {
+            let stale = ran.take_if(|ran| standings.is_overtaken(row, ran, attempt));
+            outdated.extend(stale.map(|it| it.intent));
             if let Some(job) = standings.failure(row, *ran, attempt) {
                 retried.insert(row, job);
                 outdated.extend(ran.take().map(|it| it.intent));

@@ -205,6 +205,16 @@ impl Standings {
         Some(Row { names: attempt.names[row]?, rule })
     }
 
+    /// Whether the home's failure has been followed by the foreign job that a resume keeps. A retry then
+    /// judges that one.
+    pub fn is_overtaken(&self, row: usize, ran: &Ran, attempt: &Attempt) -> bool {
+        let at_home = attempt.book.jobs.get(&ran.intent).zip(attempt.failures.as_ref());
+        at_home.is_some_and(|(it, failures)| failures.keyless.contains(&it.job))
+            && attempt.rerun == Rerun::Resume
+            && self.0[row].is_newest_foreign
+            && !self.has_run(row)
+    }
+
     /// The job that the row would be given, if that is to be retried. `ran` is what the home keeps for it.
     pub fn failure(&self, row: usize, ran: Option<&Ran>, attempt: &Attempt) -> Option<JobId> {
         let (failures, work, it) = (attempt.failures.as_ref()?, attempt.works[row]?, &self.0[row]);

@@ -10,8 +10,11 @@ use anyhow::Result;
 use futures_util::stream::{self, FuturesUnordered, LocalBoxStream, SelectAll};
 use futures_util::{Stream, StreamExt};
 use sealrun_archive::{THIS_SYSTEM, folded_name};
-use sealrun_client::{Client, Error, Job, JobState};
-use sealrun_protocol::{Address, Hash, JobId, job::Reason};
+use sealrun_client::{Client, Error, HeadStart, Job, JobState};
+use sealrun_protocol::{
+    Address, Hash, JobId,
+    job::{KeyScope, Reason},
+};
 use sealrun_sheet as sheet;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -98,7 +101,7 @@ impl<'a> Report<'a> {
         let mut endings = SelectAll::from_iter([self.add(client, sent).await?]);
         let (saver, mut saves) = (Saver::new(client, stop), FuturesUnordered::new());
         let (mut interval, mut told) = (FIRST_NEWS, String::new());
-        let (mut delivering, mut head_starts) = (client.delivering(), Vec::new());
+        let (mut delivering, mut head_starts) = (client.delivering(), HashMap::new());
         while !(self.unsent.is_empty() && self.followed.is_empty()) {
             tokio::select! {
                 biased;
@@ -111,6 +114,10 @@ impl<'a> Report<'a> {
                         }
                         job => {
                             let job = job?;
+                            let is_elsewhere = self.folder(&job) != head_starts.get(&job.request).map(|it: &HeadStart| it.dir().into());
+                            if is_elsewhere && let Some(head_start) = head_starts.remove(&job.request) {
+                                client.discard_head_start(head_start, job.job).await;
+                            }
                             saves.push(saver.save(self.folder(&job).filter(|_| job.has_something_to_save()), job));
                         }
                     }
@@ -122,7 +129,7 @@ impl<'a> Report<'a> {
                 Some(id) = delivering.next(), if self.out.is_some() && !self.leaves => {
                     if self.followed.contains_key(&id) {
                         let dir = self.folder(&client.job(id).await?);
-                        head_starts.extend(dir.map(|dir| client.head_start(id, &dir)));
+                        head_starts.extend(dir.map(|dir| (id, client.head_start(id, &dir))));
                     }
                 }
                 () = sleep(interval), if saves.is_empty() => {
@@ -326,7 +333,14 @@ impl<'a> Report<'a> {
         // The home may know the job under another spelling of its key.
         let row = self.followed.get(&job.request).and_then(|rows| rows.first());
         let key = row.map_or(&job.key, |&index| &self.rows[index].key);
-        let name = key.as_ref().filter(usable).cloned();
+        // A retry must find the key's folder empty. A reagent that has run gets none.
+        let may_be_retried = job.state.is_over()
+            && job.state != JobState::Succeeded
+            && job.key_scope != Some(KeyScope::Worker);
+        let name = key.as_ref().filter(usable).map(|key| match may_be_retried {
+            true => format!("{key}.{}-{:.12}", job.state, job.job),
+            false => key.clone(),
+        });
         Some(out.join(name.unwrap_or_else(|| job.job.to_string())))
     }
 }

@@ -209,7 +209,8 @@ async fn spec_of(client: &Client, line: &RawValue) -> Result<Spec> {
         return Err(coded("not_allowed", anyhow!(names::not_allowed(client, address))));
     }
     let catalogue = [(row.worker.clone(), Ok(Known { address, tasks }))].into();
-    let mut checked = sheet::check(rows, &catalogue, &columns, ".".as_ref()).map_err(bad)?;
+    let checked = sheet::check_rows(client, rows, &catalogue, &columns, ".".as_ref()).await;
+    let mut checked = checked.map_err(bad)?;
     let sheet::Job { worker, task, params, key, priority, .. } = checked.jobs.swap_remove(0);
     Ok(Spec {
         worker,
