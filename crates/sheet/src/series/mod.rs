@@ -85,6 +85,8 @@ pub struct Series {
     name_of_replacements: Option<RowName>,
     /// The runs by `--again` whose end will be this one's.
     open: Option<(Runs, Vec<File>)>,
+    /// The new record of a run that retries rows without keys.
+    retry: Option<File>,
 }
 
 impl<'a> Attempt<'a> {
@@ -253,12 +255,14 @@ impl Series {
             ),
             sheet: attempt.sheet(),
         };
+        let mut retry = None;
         if !merged.iter().any(|it| continued == Some(it.file) && it.run == run) {
             let (number, is_open) =
                 (files.last().map_or(IMPORTED, |it| it.number) + 1, run.is_open);
             let file = store.save(number, &[run])?;
             open.extend(is_open.then_some(file));
-            merged.iter().for_each(|it| store.remove(it.file));
+            retry = has_retries.then_some(file);
+            merged.iter().filter(|_| !has_retries).for_each(|it| store.remove(it.file));
         }
         let has_run = |&row: &usize| kept[row].is_some() || !is_again && standings.has_run(row);
         let kept = (0..kept.len()).filter(has_run).count();
@@ -268,6 +272,7 @@ impl Series {
             kept,
             retried,
             open: Some((store, open)),
+            retry,
             ..Self::default()
         })
     }
@@ -312,6 +317,15 @@ impl Series {
             former_name: former_name.filter(|it| Some(*it) != attempt.sheet()),
             ..Self::default()
         })
+    }
+
+    /// For a command that has saved no request. A plain repeat would otherwise send its retries.
+    pub fn take_back_retries(&self) {
+        if let Some(((store, _), file)) = self.open.as_ref().zip(self.retry) {
+            store.remove(file);
+            // This makes the removal durable.
+            let _ = store.lock();
+        }
     }
 
     /// Lets `--again` begin another.

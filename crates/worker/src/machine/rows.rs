@@ -61,7 +61,7 @@ impl<D: Disk> Worker<D> {
         let conflict = |with: &RowJob, why: &str| Verdict::Conflict(with.job, Some(why.into()));
         let answering = match (row.rule, follows) {
             (Rule::After(_), _) => {
-                let rival = own.filter(|it| it.ids.step.is_some() && is_later(it)).or(rerun);
+                let rival = rerun.or(own.filter(|it| it.ids.step.is_some() && is_later(it)));
                 return Ok(rival.map(|it| conflict(&it, OTHER_RERUN)));
             }
             (Rule::Retry(_), Some(old)) if !self.may_retry(old, grant)? => {

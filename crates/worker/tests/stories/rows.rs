@@ -183,6 +183,7 @@ impl Bench {
         self.request(OWNER, "take", |it| {
             let files = [("source".to_string(), "stdout".to_string())].into();
             it.params.insert("source".into(), Source::value("source", "stdout"));
+            it.files = Some(vec!["source".into()]);
             it.sources = Some(vec![Source::new(it.worker, source, files)]);
             it.row = Some(Row { names: names(1, sheet), rule }.into());
         })
