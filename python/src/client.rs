@@ -186,7 +186,8 @@ impl Client {
                 Ok(begun) => begun,
                 Err(why) => return Ok(json!(why)),
             };
-            let (ids, mut is_late, unsaved) = submit_all(&client, specs).await?;
+            let sent = submit_or(&client, specs, || series.take_back_retries()).await;
+            let (ids, mut is_late, unsaved) = sent?;
             if !leaves && !is_late && unsaved.is_none() {
                 let ends = sheet::finish(&client, &series, &ids);
                 is_late = within(client.time_left(), ends).await?.is_none();
@@ -469,13 +470,22 @@ async fn submit_all(
     client: &rust::Client,
     specs: Vec<rust::Spec>,
 ) -> Result<(Vec<JobId>, bool, Option<String>)> {
+    submit_or(client, specs, || ()).await
+}
+
+/// Likewise, and calls `undo` if none was saved.
+async fn submit_or(
+    client: &rust::Client,
+    specs: Vec<rust::Spec>,
+    undo: impl FnOnce(),
+) -> Result<(Vec<JobId>, bool, Option<String>)> {
     let leaves = Vec::from_iter(specs.iter().map(|spec| spec.leave));
     let (leaves, ids, unsaved) = match client.submit_many(specs).await {
         Err(ref error @ Error::PartlySent { ref sent, .. }) => {
             let (leaves, ids) = sent.iter().map(|(at, id)| (leaves[*at], *id)).unzip();
             (leaves, ids, Some(error.to_string()))
         }
-        ids => (leaves, ids?, None),
+        ids => (leaves, ids.inspect_err(|_| undo())?, None),
     };
     let mut answered = 0;
     let receipts = async {

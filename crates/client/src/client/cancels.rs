@@ -163,7 +163,9 @@ impl Client {
             }
         }
         let ask = |(target, is_shared)| async move {
-            if let (Target::Key(worker, key), true) = (&target, is_shared) {
+            if let (Target::Key(worker, key) | Target::RowKey(worker, key, _), true) =
+                (&target, is_shared)
+            {
                 self.refuse_colleagues_key(*worker, key).await?;
             }
             Ok::<_, Error>(target)

@@ -13,6 +13,8 @@ pub enum Target {
     /// One that this worker has named for a row, and that the home may lack.
     Found(Address, JobId),
     Key(Address, String),
+    /// The key of a sheet's row, with the row's task.
+    RowKey(Address, String, Option<String>),
     /// A row with an intent, or one with a key before it is [narrowed](Transaction::narrow). If it has
     /// no job yet, it gets a cancelled one, since another process may be about to send it.
     Row(Box<Draft>),
@@ -58,7 +60,9 @@ impl Transaction<'_> {
 
     pub fn worker_of(&mut self, target: &Target) -> Result<Address> {
         match *target {
-            Target::Found(worker, _) | Target::Key(worker, ..) => Ok(worker),
+            Target::Found(worker, _) | Target::Key(worker, ..) | Target::RowKey(worker, ..) => {
+                Ok(worker)
+            }
             Target::Row(ref draft) => Ok(draft.worker),
             Target::Job(job) => {
                 self.recall(job)?;
@@ -83,7 +87,8 @@ impl Transaction<'_> {
         };
         self.recall_key(worker, &key)?;
         let is_shared = self.state().core.key_jobs(worker, &key).is_only_shared();
-        Ok((Target::Key(worker, key), is_shared))
+        let Target::Row(draft) = target else { return Ok((target, is_shared)) };
+        Ok((Target::RowKey(worker, key, draft.action.task().map(Into::into)), is_shared))
     }
 
     /// This home's request for the draft's work, if its key turned out to be another job's.
@@ -140,13 +145,20 @@ impl Transaction<'_> {
                 self.recall_key(worker, &key)?;
                 self.state().core.plan_key_cancel(worker, &key)
             }
+            Target::RowKey(worker, key, task) => {
+                let mut cancel = self.open_jobs_of(Target::Key(worker, key))?;
+                cancel.request.iter_mut().for_each(|it| it.cancelled_task.clone_from(&task));
+                cancel
+            }
             Target::Row(draft) => {
                 draft.tags().try_for_each(|tag| self.recall_tagged(tag))?;
                 let state = self.state();
                 let tagged = draft.tags().flat_map(|tag| state.core.book().tagged(tag));
                 let jobs =
                     Vec::from_iter(tagged.filter(|it| !it.1.is_turned_away()).map(|it| it.0));
-                let answer = jobs.first().copied();
+                // A step has a job for each set of sources that it has had.
+                let made_ms = |job: &JobId| state.core.book().job(*job).and_then(|it| it.made_ms);
+                let answer = jobs.iter().rev().copied().max_by_key(made_ms);
                 CancelPlan { jobs, request: answer.is_none().then(|| (*draft).clone()), answer }
             }
         };
