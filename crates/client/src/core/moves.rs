@@ -44,13 +44,17 @@ impl Core {
         Spread { cancels: Some(cancels.into()), ..spread }
     }
 
+    /// Whether it would start a job although its key is spent.
+    fn is_new_heir(&self, Draft { worker, key, replaces, .. }: &Draft) -> bool {
+        replaces.and_then(Replaces::outcome).is_some()
+            && key.as_ref().is_some_and(|key| !self.book.has_sent(*worker, key, *replaces))
+    }
+
     /// A cancel of the key that has overtaken this replacement. The worker has answered it, or will, with
     /// the job that was to be replaced.
-    fn later_cancel(&self, Draft { worker, key, replaces, spread, .. }: &Draft) -> Option<JobId> {
+    fn later_cancel(&self, draft @ Draft { worker, key, spread, .. }: &Draft) -> Option<JobId> {
         let (key, earlier) = key.as_ref().zip(spread.as_ref()?.cancels.as_ref())?;
-        replaces
-            .and_then(Replaces::outcome)
-            .filter(|_| !self.book.has_sent(*worker, key, *replaces))?;
+        self.is_new_heir(draft).then_some(())?;
         self.book.key_cancels(*worker, key).map(|(job, _)| job).find(|job| !earlier.contains(job))
     }
 
@@ -78,7 +82,7 @@ impl Core {
             let (Some(key), Some(task), false) = (key, action.task(), again) else { continue };
             let is_meant = |other| spread.as_ref().unwrap_or(&all).gives(other, key);
             let mut own = self.book.tagged(key_tag(*worker, key));
-            if own.any(|(_, entry)| !entry.is_turned_away()) {
+            if own.any(|(_, entry)| !entry.is_turned_away()) && !self.is_new_heir(&drafts[index]) {
                 continue;
             }
             // The drafts of several calls may share a plan.

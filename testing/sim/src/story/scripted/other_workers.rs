@@ -313,6 +313,26 @@ fn nothing_that_a_home_has_saved_excuses_a_worker() -> Told {
 }
 
 #[test]
+fn no_job_is_replaced_while_its_work_is_open_on_another_worker() -> Told {
+    let mut story = begin(0)?;
+    story.world.command(0, Command::Pause { task: None });
+    let draft = Draft { key: Some("A".into()), ..story.draft("quick") };
+    let first = story.world.submit(SECOND, vec![draft.clone()])[0];
+    story.await_entry(SECOND, first, |it| it.receipt.is_some())?;
+    story.world.cancel(SECOND, first);
+    story.await_entry(SECOND, first, |it| !it.is_open())?;
+    let replaces = story.world.checker.outcome_digest(first).map(|it| Replaces::First(first, it));
+    let elsewhere = Draft { worker: story.instrument(), ..draft.clone() };
+    let planned = story.world.transact(SECOND, |it| {
+        let records = it.plan(vec![elsewhere])?.records;
+        it.commit(records)?;
+        Ok(it.plan(vec![Draft { replaces, ..draft }]).map(drop).map_err(|error| error.code()))
+    });
+    assert_eq!(planned, Some(Err("other_worker")));
+    Ok(())
+}
+
+#[test]
 fn an_earlier_again_does_not_speak_for_a_later_request() -> Told {
     let mut story = begin(0)?;
     let mut typo = Draft { key: Some("FC1".into()), again: true, ..story.draft("reagent") };
