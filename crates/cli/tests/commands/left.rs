@@ -202,7 +202,7 @@ fn a_full_quota_and_a_revoked_user_get_a_clear_error() {
     assert!(full["error"]["message"].as_str().unwrap().contains("quota of 3 MiB"), "{full}");
     let rows = String::from_iter((0..20).map(|row| format!("lab,copy,row{row},input\n")));
     lab.write("sheet.csv", format!("worker,task,key,input\n{rows}"));
-    let rows = lab.run("batch sheet.csv --leave").exits(1).rows();
+    let rows = lab.run("batch sheet.csv --leave").exits(14).rows();
     assert!(rows.iter().all(|row| row["error"]["code"] == "left_quota"), "{rows:?}");
     assert_eq!(rows[19]["state"], "unsent");
     lab.run("cancel lab/fits --json").exits(14).prints("cancel_left");

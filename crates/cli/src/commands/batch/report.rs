@@ -287,6 +287,7 @@ impl<'a> Report<'a> {
         let (mut line, rows) = (serde_json::to_value(&job)?, self.followed.remove(&job.request));
         let rows = rows.expect("each followed job is collected once");
         self.fail(rows[0], &mut line, error.into());
+        self.open |= !job.state.is_over();
         rows.into_iter().try_for_each(|index| {
             self.count(index, Some(job.job), &mut line);
             output::json(&line)
