@@ -88,7 +88,9 @@ keeper is a shim.
 | [Pacing a sweep's commits](pacing-a-sweep.md) | How many jobs start ahead and share a commit, and how the busiest worker goes first. |
 | [Where a late commit waits](where-a-late-commit-waits.md) | The causes of the flood's stalls, and what replaced the semaphore. |
 | [Why threads starved beside a sweep](starved-threads.md) | How short tasks of low priority stalled journals, and the call that ends it. |
-| [A fork for each call](a-fork-for-each-call.md) | Whose child a function's process is, and what a call costs. |
+| [A fork for each call](a-fork-for-each-call.md) | How 0.6.0 called functions. |
+| [A new Python for each call](a-new-python-for-each-call.md) | Why the fork went, and what a call costs. |
+| [Approving a task's files](approving-a-tasks-files.md) | Who reads `covers`, and where a job waits for them. |
 | [Events, and a home over HTTP](events-and-http.md) | Why events have a log of their own. |
 | [Pools](pools.md) | Why a pool is a second worker. |
 | [What binds a pool](what-binds-a-pool.md) | The client's window, how much a member holds ahead, and four added round trips. |

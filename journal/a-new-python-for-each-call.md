@@ -20,4 +20,4 @@ So `warm` still counts there, and nowhere else. The price is that a `definition`
 
 ## What a call costs
 
-COSTS
+Not yet measured on this commit.

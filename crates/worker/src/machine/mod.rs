@@ -23,6 +23,7 @@
 mod admin;
 mod admission;
 mod adoption;
+mod approvals;
 mod calls;
 mod cancels;
 mod children;
@@ -68,6 +69,7 @@ mod uploading;
 mod waiting;
 
 pub use admin::{Answer, Command};
+pub use approvals::FileReading;
 pub(crate) use commits::moving_average;
 pub use effect::Effect;
 pub use packing::{DiskOp, Disposable, OutputDisk, Sealed, Stored, Tried};

@@ -35,6 +35,8 @@ pub struct Standing {
     needs_restart: bool,
     /// What was left out when the journal's settings replaced the files.
     warning: Option<String>,
+    /// Tells the present readers of tasks' files from earlier ones.
+    pub reading_round: u64,
 }
 
 /// What to write in the worker's folder: `restored` first, and `applied` only if that worked.
@@ -47,7 +49,7 @@ pub struct SaveSettings {
 
 impl Standing {
     pub fn new(started_with: Config) -> Self {
-        Self { started_with, needs_restart: false, warning: None }
+        Self { started_with, needs_restart: false, warning: None, reading_round: 0 }
     }
 
     /// The worker is being rebuilt on an empty disk.
@@ -77,6 +79,9 @@ impl<D: Disk> Worker<D> {
         let reasons = Vec::from_iter(
             [old, self.unfreed_keys(config), self.misfit_warning(config)].into_iter().flatten(),
         );
+        let broken = self.config.tasks.broken_by(&config.tasks).into_iter();
+        let broken = broken.map(|why| format!("{why}. Mend that"));
+        let reasons = Vec::from_iter(reasons.into_iter().chain(broken));
         (!reasons.is_empty()).then(|| reasons.join("; and "))
     }
 
@@ -129,6 +134,7 @@ impl<D: Disk> Worker<D> {
 
     /// Comes before anything else acts on the settings.
     pub(super) fn recover_settings(&mut self) -> Result {
+        self.read_all_files();
         let has_jobs = self.state.jobs.values().any(|job| !job.phase.is_final());
         match self.state.settings.clone() {
             Some(saved) if saved == self.config.text => {
@@ -193,7 +199,8 @@ impl<D: Disk> Worker<D> {
         ))
     }
 
-    fn use_config(&mut self, config: Config) {
+    fn use_config(&mut self, mut config: Config) {
+        config.tasks.inherit_approvals(&self.config.tasks);
         if config.mirrors != self.config.mirrors {
             self.journal.set_own_mirrors(config.mirrors.clone());
         }
@@ -201,6 +208,7 @@ impl<D: Disk> Worker<D> {
         (self.config, self.parents.tasks) = (config, None);
         self.scheduler.stock.configure(&self.config);
         self.use_members_tasks();
+        self.read_all_files();
         self.scheduler.recall();
     }
 
