@@ -7,5 +7,3 @@
 **Fix.** The command refuses a pool without `--give-up`.
 
 **Test.** `pool/a-removed-pool-strands-its-results`.
-
-**Open.** A removed pool's keys and mirrors stay on its hosts, so those cannot `worker retire`.

@@ -39,6 +39,11 @@ impl Loss {
 }
 
 impl<D: Disk> Journal<D> {
+    /// See [`Self::declare_dead`].
+    pub fn declared_dead(&self) -> Vec<Address> {
+        self.mirrors.dead.iter().copied().collect()
+    }
+
     /// Whether most mirrors are known to be lost or restored in [`Self::gap`], or this disk to be old.
     pub fn is_gap_grave(&self) -> bool {
         self.log.manifest().is_some_and(|manifest| manifest.is_gap_grave.is_some())

@@ -48,6 +48,12 @@ impl Roster {
         BTreeMap::from_iter(all).into_values()
     }
 
+    /// The names of the live pools that no other machine can run.
+    pub fn pools_only_on(&self, host: Address) -> impl Iterator<Item = &str> {
+        let own = self.pools().filter(move |(_, it)| it.hosts.is_none() && it.host == host);
+        own.filter(|(party, _)| party.is_live()).map(|(party, _)| &*party.name)
+    }
+
     pub fn pool_named(&self, name: &str) -> Option<&Pool> {
         self.pools().find(|(party, _)| party.name == name && party.is_live()).map(|it| it.1)
     }

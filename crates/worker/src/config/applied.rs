@@ -74,6 +74,35 @@ impl Config {
             || journal.keyed_tasks.iter().any(is_unguarded)
     }
 
+    /// These settings, with each limit of the journal's text `saved` that keeps more. `None` if none does.
+    pub(crate) fn with_limits_of(&self, saved: &str) -> Result<Option<Self>, ConfigError> {
+        let (journal, mut own) = (Self::parse(saved)?, self.text.parse::<DocumentMut>()?);
+        let raised = Self {
+            retention_ms: self.retention_ms.max(journal.retention_ms),
+            max_keys: self.max_keys.max(journal.max_keys),
+            max_rows: self.max_rows.max(journal.max_rows),
+            ..Self::default()
+        };
+        let limits = raised.limits();
+        if limits == self.limits() {
+            return Ok(None);
+        }
+        own.extend(
+            limits.to_string().parse::<DocumentMut>()?.iter().map(|(key, it)| (key, it.clone())),
+        );
+        Ok(Some(Self { applied: self.applied.clone(), ..Self::parse(&own.to_string())? }))
+    }
+
+    /// The settings that say how much is kept, as they are written.
+    pub(crate) fn limits(&self) -> toml::Table {
+        let count = |it: u64| toml::Value::from(i64::try_from(it).unwrap_or(i64::MAX));
+        toml::Table::from_iter([
+            ("retention".into(), format!("{}ms", self.retention_ms).into()),
+            ("max_keys".into(), count(self.max_keys as u64)),
+            ("max_rows".into(), count(self.max_rows)),
+        ])
+    }
+
     /// This `worker.toml`, with the journal's copy of each included file that it has one of.
     pub(crate) fn restore_included(&self, saved: &str) -> Result<Self, ConfigError> {
         let journal = Self::parse(saved)?;

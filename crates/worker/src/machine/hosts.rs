@@ -14,20 +14,25 @@ use std::{collections::BTreeMap, mem};
 #[derive(Default)]
 pub struct Hosts {
     roll: Roll,
-    known: BTreeMap<FactId, Pool>,
+    /// Each with whether it was removed.
+    known: BTreeMap<FactId, (Pool, bool)>,
     /// Until the shell has taken them.
     changes: Vec<Hosting>,
+    has_followed: bool,
 }
 
 impl Hosts {
     pub fn follow(&mut self, identity: &Identity, own: &Membership, roster: &Roster) {
+        self.has_followed = true;
         // A pool that has been removed still owes its users their outcomes.
         for (entry, pool) in roster.pools() {
             if pool.party == own.party {
                 let is_host = |at: &_| pool.hosts.iter().any(|it| it.present.contains(at));
                 self.roll.set_hosts(roster.present(Kind::Worker).map(|it| it.1).filter(is_host));
             }
-            let is_news = self.known.insert(pool.party, pool.clone()).as_ref() != Some(pool);
+            let is_removed = !entry.is_live() && pool.is_coordinator.is_none();
+            let known = self.known.insert(pool.party, (pool.clone(), is_removed));
+            let is_news = known.is_none_or(|it| (&it.0, it.1) != (pool, is_removed));
             let Some(address) = entry.address().filter(|_| is_news) else { continue };
             let duty = match (pool.machines().contains(&identity.address()), &pool.hosts) {
                 (false, _) => Duty::None,
@@ -35,7 +40,17 @@ impl Hosts {
                 (true, Some(_)) => Duty::Shared,
             };
             let (fleet, party, ticket) = (own.fleet, pool.party, pool.ticket(identity));
-            self.changes.push(Hosting { fleet, party, address, ticket, duty });
+            let (name, dead) = (entry.name.clone(), Vec::new());
+            self.changes.push(Hosting {
+                fleet,
+                party,
+                address,
+                ticket,
+                duty,
+                name,
+                is_removed,
+                dead,
+            });
         }
     }
 }
@@ -43,7 +58,22 @@ impl Hosts {
 impl<D: Disk> Worker<D> {
     /// Each change is returned once. The shell runs each pool as a worker of its own.
     pub fn take_pools_to_host(&mut self) -> Vec<Hosting> {
-        mem::take(&mut self.hosts.changes)
+        let changes = mem::take(&mut self.hosts.changes).into_iter();
+        changes.map(|it| Hosting { dead: self.journal.declared_dead(), ..it }).collect()
+    }
+
+    /// Whether [`Self::take_pools_to_host`] has had every pool that the journal's roster puts here.
+    pub fn knows_its_pools(&self) -> bool {
+        self.hosts.has_followed || self.roster().is_none_or(|it| it.pools().next().is_none())
+    }
+
+    /// What leaving its fleet would do to the pools that no other machine can run.
+    pub(super) fn stranded_pools(&self) -> Option<String> {
+        let roster = self.roster().filter(|it| !it.is_left_out())?;
+        let names = Vec::from_iter(roster.pools_only_on(self.identity.address())).join(", ");
+        (!names.is_empty()).then(|| {
+            format!("it is the only host of a pool ({names}), whose open jobs would never end")
+        })
     }
 
     pub(super) fn answer_host(&mut self, caller: Address, report: HostReport) -> Answer {

@@ -8,6 +8,7 @@
 //! | have seen its latest revision | they replace it. Queued jobs that no longer fit wait for `reload --force` |
 //! | have not, as after a restore | it replaces them, but for edits of the connection, and a new ticket. A reload needs `--force` |
 //! | have seen it only in `worker.toml`, as after a recovery | that file counts, with the journal's copies of those that it includes |
+//! | are a pool's | they replace it, since its host has written them from the settings in force there |
 
 use super::{Effect, Error, Mode, Result, Worker, commits::Step};
 use crate::{
@@ -65,6 +66,9 @@ impl Standing {
 impl<D: Disk> Worker<D> {
     /// Why these settings should be reloaded only with `--force`.
     pub fn objection(&self, config: &Config) -> Option<String> {
+        if self.config.is_pool() {
+            return None;
+        }
         let saved = self.state.settings.as_deref().filter(|saved| *saved != config.text);
         let old = saved.and_then(|saved| {
             if config.has_seen_only_own(saved, self.state.revision.version()) {
@@ -76,12 +80,11 @@ impl<D: Disk> Worker<D> {
             }
         });
         let old = old.map(String::from);
-        let reasons = Vec::from_iter(
-            [old, self.unfreed_keys(config), self.misfit_warning(config)].into_iter().flatten(),
-        );
+        let pools = self.stranded_pools().filter(|_| config.fleet.is_none());
+        let reasons = [old, pools, self.unfreed_keys(config), self.misfit_warning(config)];
         let broken = self.config.tasks.broken_by(&config.tasks).into_iter();
         let broken = broken.map(|why| format!("{why}. Mend that"));
-        let reasons = Vec::from_iter(reasons.into_iter().chain(broken));
+        let reasons = Vec::from_iter(reasons.into_iter().flatten().chain(broken));
         (!reasons.is_empty()).then(|| reasons.join("; and "))
     }
 
@@ -92,12 +95,17 @@ impl<D: Disk> Worker<D> {
         self.state.settings.as_deref().is_some_and(drops)
     }
 
+    pub fn settings_in_force(&self) -> &Config {
+        &self.config
+    }
+
     /// Takes new tasks and settings. Running jobs keep the definition that they started with.
     pub fn handle_config(&mut self, config: Config) -> Result {
         self.use_config(config);
         if !self.serving {
             return Ok(());
         }
+        self.keep_shared_limits()?;
         self.config.slots = self.settings.started_with.slots;
         self.settings.warning = None;
         self.save_settings(false)
@@ -137,6 +145,10 @@ impl<D: Disk> Worker<D> {
         self.read_all_files();
         let has_jobs = self.state.jobs.values().any(|job| !job.phase.is_final());
         match self.state.settings.clone() {
+            _ if self.config.is_pool() => {
+                self.keep_shared_limits()?;
+                self.save_settings(false)?
+            }
             Some(saved) if saved == self.config.text => {
                 self.save_settings(self.state.revision.is_unchecked)?
             }
@@ -197,6 +209,16 @@ impl<D: Disk> Worker<D> {
             "queued jobs would fail without starting, and spend their keys ({count} of them; for \
              one, {why}). Let them run first"
         ))
+    }
+
+    /// Three hosts may differ, and a takeover must drop nothing that the last one would have kept.
+    fn keep_shared_limits(&mut self) -> Result {
+        if let Some(saved) = self.state.settings.as_deref().filter(|_| self.journal.has_pins())
+            && let Some(config) = self.config.with_limits_of(saved)?
+        {
+            self.use_config(config);
+        }
+        Ok(())
     }
 
     fn use_config(&mut self, mut config: Config) {

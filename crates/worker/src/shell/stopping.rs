@@ -233,7 +233,9 @@ impl Shell {
             if self.waiting_stops.is_empty() { RunningTasks::Leave } else { RunningTasks::Await };
         let pools = self.pools.stop(tasks).await;
         let word = match self.worker.stop_verdict() {
-            Ok(()) if pools.is_err() => LastWord::Unproved("the journals of its pools".into()),
+            Ok(()) if pools.is_err() || !self.worker.knows_its_pools() => {
+                LastWord::Unproved("the journals of its pools".into())
+            }
             Ok(()) => {
                 let status = self.worker.status();
                 LastWord::Mirrored(Proof {

@@ -36,6 +36,11 @@ pub struct Hosting {
     /// Only its first host has one, and only until all its hosts have the key.
     pub ticket: Option<Ticket>,
     pub duty: Duty,
+    pub name: String,
+    /// It is a pool that was given up, with its jobs.
+    pub is_removed: bool,
+    /// The mirrors that this machine's owner had declared dead by then, as during a recovery.
+    pub dead: Vec<Address>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

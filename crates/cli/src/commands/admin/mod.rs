@@ -74,7 +74,15 @@ pub async fn run(command: Command, format: Format) -> Result<()> {
         }
         Command::Retire(at) => {
             kept::ensure_none_stranded(&at.dir).await?;
+            let status = sealrun_worker::admin(&at.dir, Admin::Status).await.unwrap_or_default();
             sealrun_worker::retire(&at.dir).await?;
+            for pool in own_pools(&status) {
+                output::note(format_args!(
+                    "only this worker can run the pool {}, whose jobs wait until `sealrun worker recover` \
+                     has rebuilt it",
+                    text::scalar(&pool["name"])
+                ));
+            }
             let done = "retired: the mirrors have everything, so the worker's folder can go";
             format.confirm(&json!({ "retired": true }), done)
         }
@@ -328,17 +336,16 @@ async fn check_connection(dir: &Path, home: &Home) -> Result<()> {
 
 async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
     let dir = &args.at.dir;
-    let list = async || anyhow::Ok(ask(dir, Admin::Status).await?["journal"]["mirrors"].take());
     if let Some(mirror) = args.declare_dead {
-        let (journal, name) =
-            (ask(dir, Admin::Status).await?["journal"].take(), mirror.to_string());
+        let (status, name) = (ask(dir, Admin::Status).await?, mirror.to_string());
         let is_known = |row: &Value| row["address"] == name;
         // A start may wait for a mirror that its own disk does not name.
-        let is_awaited =
-            journal["unheard"].as_array().is_some_and(|all| all.contains(&json!(name)));
+        let has_it = |journal: &Value| {
+            journal["unheard"].as_array().is_some_and(|all| all.contains(&json!(name)))
+                || journal["mirrors"].as_array().is_some_and(|rows| rows.iter().any(is_known))
+        };
         ensure!(
-            is_awaited
-                || journal["mirrors"].as_array().is_some_and(|rows| rows.iter().any(is_known)),
+            own_pools(&status).chain([&status["journal"]]).any(has_it),
             "{mirror} is not one of this worker's mirrors; `sealrun worker mirrors` lists them"
         );
         ask(dir, Admin::DeclareDead { mirror }).await?;
@@ -356,8 +363,27 @@ async fn mirrors(args: Mirrors, format: Format) -> Result<()> {
         reloaded.context("worker.toml is changed, but the worker has not read it")?;
         output::note("the mirrors change one at a time; run this without options to follow it");
     }
-    let mirrors = &list().await?;
-    format.print(mirrors, || text::outline(mirrors))
+    let mut status = ask(dir, Admin::Status).await?;
+    let mut rows: Vec<Value> = serde_json::from_value(status["journal"]["mirrors"].take())?;
+    // A move is over only once its pools have left the old mirrors too.
+    for pool in own_pools(&status) {
+        let Some(theirs) = pool["mirrors"].as_array() else {
+            let [name, state] = ["name", "state"].map(|it| text::scalar(&pool[it]));
+            output::note(format_args!("warning: the mirrors of the pool {name} are {state}"));
+            continue;
+        };
+        rows.extend(theirs.iter().cloned().map(|mut row| {
+            row["pool"] = pool["name"].clone();
+            row
+        }));
+    }
+    let rows = &rows.into();
+    format.print(rows, || text::outline(rows))
+}
+
+/// Those in a worker's status that no other machine can run.
+fn own_pools(status: &Value) -> impl Iterator<Item = &Value> {
+    status["pools"].as_array().into_iter().flatten().filter(|it| it["is_shared"] == false)
 }
 
 fn set_list(dir: &Path, name: &str, items: &[impl ToString]) -> Result<()> {

@@ -156,7 +156,7 @@ pub enum Command {
     /// Take a worker or a pool out of the fleet, which ends the grants that the fleet gave there
     Remove {
         worker: String,
-        /// For a pool: give up its open jobs and the results that nobody has fetched
+        /// For a pool or its only host: give up the pool's open jobs and the results that nobody has fetched
         #[arg(long)]
         give_up: bool,
         #[command(flatten)]

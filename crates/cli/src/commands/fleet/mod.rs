@@ -165,7 +165,21 @@ impl Admin<'_> {
                     "nobody could fetch the results of {worker} afterwards. Once its users have \
                      theirs, repeat this with --give-up"
                 );
-                self.edit(|edit| edit.remove_worker(&worker)).await?;
+                let roster = self.fleet.roster();
+                let own = roster.present(Kind::Worker).filter(|(it, _)| it.name == worker);
+                let hosted = own.flat_map(|(_, address)| roster.pools_only_on(address));
+                let hosted = Vec::from_iter(hosted.map(String::from));
+                ensure!(
+                    give_up || hosted.is_empty(),
+                    "only {worker} can run the pool {}, whose open jobs would never end and whose results \
+                     nobody could fetch. Keep {worker}, or rebuild it with `sealrun worker recover`. To \
+                     remove both, repeat this with --give-up",
+                    hosted.join(" and the pool ")
+                );
+                self.edit(|edit| {
+                    hosted.iter().chain([&worker]).try_for_each(|it| edit.remove_worker(it))
+                })
+                .await?;
                 self.note_coordinator(&worker);
                 let named =
                     self.fleet.roster().parties(Kind::Worker).filter(|it| it.1.name == worker);

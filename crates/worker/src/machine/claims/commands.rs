@@ -99,7 +99,9 @@ impl<D: Disk> Worker<D> {
         let jobs = Some(doomed.count()).filter(|&count| count > 0);
         let jobs =
             jobs.map(|count| format!("queued jobs would end without starting ({count} of them)"));
-        let all = Vec::from_iter(keys.map(String::from).into_iter().chain(jobs));
+        let all = Vec::from_iter(
+            keys.map(String::from).into_iter().chain(jobs).chain(self.stranded_pools()),
+        );
         (!all.is_empty()).then(|| all.join("; and ")).into()
     }
 }

@@ -1,19 +1,23 @@
 //! One pool or coordinator on its thread.
 
-use super::{Orders, RETRY, standby};
+use super::{Orders, RETRY, settings::Inheritance, standby};
 use crate::{
-    Config, RunningTasks,
+    Command, Config, RunningTasks,
     machine::Error,
     setup,
-    shell::{Restart, Signals, serve_with, stop},
+    shell::{Restart, Signals, admin, serve_with, stop},
     standby::Duty,
 };
 use anyhow::Result;
 use sealrun_journal::Settings;
 use sealrun_protocol::{Address, Identity, fleet::Ticket, standby::StandbyKey};
 use sealrun_runner::Runner;
-use sealrun_storage::{RealDisk, replace_file};
-use std::{future::pending, path::PathBuf, sync::Arc};
+use sealrun_storage::RealDisk;
+use std::{
+    future::pending,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use tokio::{sync::watch, time::timeout};
 
 #[derive(Clone)]
@@ -23,6 +27,7 @@ pub struct Guest {
     /// It is closed when the host stops.
     pub orders: watch::Receiver<Orders>,
     pub mirror: watch::Receiver<Option<Address>>,
+    pub settings: Inheritance,
 }
 
 impl Guest {
@@ -60,6 +65,7 @@ impl Guest {
         let hosting = self.orders.borrow_and_update().get(&self.dir).cloned();
         let saved = key.borrow_and_update().clone();
         let (given, foothold) = saved.map(|it| (it.ticket, it.foothold)).unzip();
+        let dead = hosting.as_ref().map(|it| it.dead.clone()).unwrap_or_default();
         let Some(ticket) = hosting.and_then(|it| given.or(it.ticket)) else {
             tokio::select! {
                 _ = self.orders.changed() => return Ok(()),
@@ -67,7 +73,7 @@ impl Guest {
             }
         };
         let lock = setup::create(&self.dir)?;
-        let (config, journal) =
+        let (mut config, journal) =
             (self.set_up(&ticket)?, Settings { foothold, ..Settings::default() });
         if journal.foothold.is_some() {
             tokio::select! {
@@ -75,10 +81,17 @@ impl Guest {
                 _ = self.orders.wait_for(|all| !all.contains_key(&self.dir)) => return Ok(()),
                 _ = key.changed() => return Ok(()),
             }
+            config = self.take_settings(&ticket)?;
         }
         let start_runner = |tasks, on_finished| Ok(Arc::new(Runner::start(tasks, on_finished)?));
-        serve_with(Signals::Ignored, &self.dir, config, journal, RealDisk::open, start_runner)
-            .await?;
+        let served =
+            serve_with(Signals::Ignored, &self.dir, config, journal, RealDisk::open, start_runner);
+        // In this order, since the first opens the socket before it waits for anything.
+        tokio::select! {
+            biased;
+            result = served => result?,
+            () = declare(&self.dir, dead) => {}
+        }
         // Somebody has stopped it.
         drop(lock);
         let _ = self.orders.changed().await;
@@ -86,23 +99,18 @@ impl Guest {
     }
 
     fn set_up(&self, ticket: &Ticket) -> Result<Config> {
-        let Self { host, dir, .. } = self;
-        // A pool reaches the relay as its host does, and begins its journal where the host's is.
-        let of_host = setup::check_alone(host)?;
-        let mut settings = toml::Table::try_from(of_host.link())?;
-        settings.insert("mirrors".into(), toml::Value::try_from(&of_host.mirrors)?);
-        settings.insert("retention".into(), format!("{}ms", of_host.retention_ms).into());
-        settings.insert("max_keys".into(), toml::Value::try_from(of_host.max_keys)?);
-        settings.insert("fleet".into(), ticket.membership.to_string().into());
-        // It runs no task.
-        settings.extend([("slots".into(), 1.into()), ("sandbox".into(), false.into())]);
-        replace_file(&dir.join(setup::SETTINGS), settings.to_string().as_bytes())?;
-        setup::save_identity(dir, &Identity::from_seed(ticket.seed), (ticket.issuer, None))?;
-        Ok(Config { token_from: Some(host.into()), ..setup::check(dir)? })
+        let config = self.take_settings(ticket)?;
+        setup::save_identity(&self.dir, &Identity::from_seed(ticket.seed), (ticket.issuer, None))?;
+        Ok(config)
+    }
+
+    fn take_settings(&self, ticket: &Ticket) -> Result<Config> {
+        self.settings.write(&self.dir, &ticket.membership)?;
+        Ok(Config { token_from: Some(self.host.clone()), ..setup::check(&self.dir)? })
     }
 
     async fn keep_reporting(mut self, key: &watch::Sender<Option<StandbyKey>>) {
-        let Self { host, dir, orders, mirror } = &mut self;
+        let Self { host, dir, orders, mirror, .. } = &mut self;
         let shared =
             |all: &Orders| Some(all.get(dir).filter(|it| it.duty == Duty::Shared)?.address);
         while let Ok(Some(to)) =
@@ -139,6 +147,16 @@ impl Guest {
             }
         }
     }
+}
+
+/// Never returns.
+async fn declare(dir: &Path, dead: Vec<Address>) {
+    for mirror in dead {
+        while admin(dir, Command::DeclareDead { mirror }).await.is_err() {
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+    pending().await
 }
 
 fn is_fenced(error: &anyhow::Error) -> bool {
