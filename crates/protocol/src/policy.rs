@@ -337,6 +337,13 @@ impl Readers {
         self.0.entry(prefix(&reader.0)).or_default().push(prefix(&audience.0));
     }
 
+    /// What a pool's member lists a user under once more, with only their results of pools. That entry
+    /// outlasts their grant on the member. It has the same aliases and page, so the fleet revokes both.
+    pub fn in_pools(mut reader: Address) -> Address {
+        reader.0[8..16].iter_mut().for_each(|byte| *byte = !*byte);
+        reader
+    }
+
     pub fn aliases(&self, reader: Address) -> Aliases {
         let audiences = self.0.get(&prefix(&reader.0));
         Aliases::in_policy(reader, audiences.and_then(|it| it.last()).map(|it| **it))

@@ -246,7 +246,13 @@ impl<D: Disk> Mirror<D> {
         };
         let clearance = match newest.names(download.reader) {
             true => Some(Clearance::of_member(download.reader)),
-            false => self.clearance(download.worker, Some(&newest.rules), download.reader, now)?,
+            false => {
+                let mut of = |it| self.clearance(download.worker, Some(&newest.rules), it, now);
+                match of(download.reader)? {
+                    None => of(policy::Readers::in_pools(download.reader))?,
+                    own => own,
+                }
+            }
         };
         Ok(clearance.zip(log_start).map(|(it, seq)| it.with_log_start(seq)))
     }

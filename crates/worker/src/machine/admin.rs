@@ -231,8 +231,9 @@ impl<D: Disk> Worker<D> {
             Command::ForgetKeys { name, keys } => {
                 let before = self.state.keys.len();
                 if keys.is_empty() {
-                    let (low, high) = KeyId::bounds(&name);
-                    self.record(Record::ForgetKeys(low, high))?;
+                    for (low, high) in KeyId::bounds(&name) {
+                        self.record(Record::ForgetKeys(low, high))?;
+                    }
                     // A batch is applied again as it is appended, and must then find no later key.
                     self.append_batch()?;
                 }
@@ -273,7 +274,13 @@ impl<D: Disk> Worker<D> {
     }
 
     fn cancel_by_prefix(&mut self, prefix: &str) -> Result<Answer> {
-        let named = |job: &JobId| !prefix.is_empty() && job.to_string().starts_with(prefix);
+        // Users know a child by its job's ID.
+        let children = Vec::from_iter(
+            prefix.parse().into_iter().flat_map(|it| self.state.pools.children_of(it)),
+        );
+        let named = |job: &JobId| {
+            !prefix.is_empty() && job.to_string().starts_with(prefix) || children.contains(job)
+        };
         let jobs = self.scheduler.jobs().map(|(job, _)| job);
         Ok(match Vec::from_iter(jobs.filter(named).take(2))[..] {
             [job] => {

@@ -231,7 +231,8 @@ impl<D: Disk> Worker<D> {
         if !is_due {
             self.carry_job((record, seq), head.job, known.claim)
         } else if known.is_uncollected() && self.outcome(head.job, known)?.output.is_some() {
-            self.carry_job((record, seq), head.job, Claim::Overdue)
+            let claim = if known.claim == Claim::Open { Claim::Overdue } else { known.claim };
+            self.carry_job((record, seq), head.job, claim)
         } else {
             self.cover(head.job, head.deadline_ms, run)?;
             self.drop_job(record, head, known)
@@ -339,7 +340,10 @@ impl<D: Disk> Worker<D> {
                 replaced: accepted.replaced,
                 moves: self.state.moves.get(&job).copied(),
             };
-            self.record(Record::SpentKey(spent))?;
+            match key.is_of_child() && summary.started == Some(false) {
+                true => self.state.keys.remove(&key),
+                false => self.record(Record::SpentKey(spent))?,
+            }
         }
         self.keep_row_ending(job, known)?;
         self.state.jobs.remove(&job);

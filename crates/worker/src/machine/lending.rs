@@ -130,7 +130,7 @@ impl<D: Disk> Worker<D> {
             self.mailbox.note_owed(job);
         }
         // It would take the outcome for unknown, fail its step and spend that step's key.
-        if !ticket.0.ends_with(READS_TREES) && self.has_tree_as_result(job)? {
+        if !ticket.0.ends_with(READS_TREES) && self.is_beyond_old_borrowers(job)? {
             let why = format!(
                 "this job's worker to be upgraded, since it cannot read the large result of job {job:.12}"
             );
@@ -150,9 +150,14 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn has_tree_as_result(&mut self, job: JobId) -> Result<bool> {
-        let verdict = self.last_verdict(job, self.state.jobs[&job])?.verdict;
-        Ok(matches!(verdict, Verdict::Ended(Outcome { output: Some(Payload::Tree(_)), .. })))
+    /// Whether its result is a tree, or lies with a pool's member.
+    fn is_beyond_old_borrowers(&mut self, job: JobId) -> Result<bool> {
+        Ok(match self.last_verdict(job, self.state.jobs[&job])?.verdict {
+            Verdict::Ended(Outcome { output: Some(output), ran_on, .. }) => {
+                matches!(output, Payload::Tree(_)) || ran_on.is_some() && !output.is_inline()
+            }
+            _ => false,
+        })
     }
 
     /// Whether the job is known, and its last statement is yet to be committed.

@@ -60,6 +60,8 @@ pub struct Mailbox {
     spread: Spread,
     /// Keyed and large results, in the order of their commits.
     prompt: VecDeque<Waiting>,
+    /// A pool's results that lie with a member, until their first deposit. A restart makes any that is owed.
+    on_members: HashSet<JobId>,
     /// The other outcomes, likewise. One that is not in `awaited` has reached its user.
     waiting: VecDeque<Waiting>,
     awaited: HashSet<JobId>,
@@ -102,6 +104,11 @@ impl Mailbox {
 
     pub fn note_dropped(&mut self, job: &JobId) {
         self.keyless.remove(job);
+        self.on_members.remove(job);
+    }
+
+    pub fn note_on_member(&mut self, job: JobId) {
+        self.on_members.insert(job);
     }
 
     /// `patience` is how long an outcome may wait for its deposit.
@@ -119,7 +126,7 @@ impl Mailbox {
             if matches!(record, Record::Stored(stored) if stored.unmoved.is_some()) {
                 continue;
             }
-            if is_prompt(&job, state) {
+            if self.is_prompt(&job, state) {
                 self.prompt.push_back(Waiting { job, seq, due: now });
                 if !state.filings.jobs.contains_key(&job) && !state.pools.is_child(&job) {
                     self.untold.hold(job, now + patience);
@@ -141,6 +148,13 @@ impl Mailbox {
         let job = self.waiting.pop_front_if(|waiting| Some(waiting.due) <= before)?.job;
         self.forget(&job);
         Some((job, true))
+    }
+
+    /// Whether another of its user's machines may want the result, whoever has heard of it.
+    fn is_prompt(&self, job: &JobId, state: &State) -> bool {
+        state.jobs.get(job).is_some_and(|it| it.key_scope.is_some())
+            || state.blobs.contains_key(job)
+            || self.on_members.contains(job)
     }
 
     fn oldest(&self) -> impl Iterator<Item = &Waiting> {
@@ -251,7 +265,9 @@ impl<D: Disk> Worker<D> {
     }
 
     pub(super) fn handle_deposited(&mut self, job: JobId) {
-        let (seq, is_prompt) = (self.journal.committed(), is_prompt(&job, &self.state));
+        let (seq, is_prompt) =
+            (self.journal.committed(), self.mailbox.is_prompt(&job, &self.state));
+        self.mailbox.on_members.remove(&job);
         self.mailbox.spread.note_committed(seq, is_prompt, self.now.tick);
         self.tell(job);
     }
@@ -544,11 +560,6 @@ impl<D: Disk> Worker<D> {
         let deposit = Deposit { reader, needs, letter: sealed, attached };
         self.leave_slip(Slip(letter.tags, Some(deposit)), NOTE_BYTES)
     }
-}
-
-/// Whether another of its user's machines may want the result, whoever has heard of it.
-fn is_prompt(job: &JobId, state: &State) -> bool {
-    state.jobs.get(job).is_some_and(|it| it.key_scope.is_some()) || state.blobs.contains_key(job)
 }
 
 /// Those of the outcome's deposit, of a large request's, and of the note for borrowers.

@@ -67,6 +67,9 @@ impl<D: Disk> Worker<D> {
 
     fn end_where(&mut self, ends: impl Fn(&Pause) -> bool) -> Result<bool> {
         let any = self.state.pauses.iter().any(&ends);
+        if self.state.pauses.after_gap().is_some_and(&ends) {
+            self.record(Record::GapEnded(self.state.clock.time_ms()))?;
+        }
         if any {
             self.record(Record::Pauses(self.state.pauses.without(ends)))?;
         }

@@ -4,16 +4,24 @@
 //! it in the journal is committed, since every mirror then finds it before it serves anything.
 
 use super::{Effect, Result, Worker, commits::Step, grants::OWNER};
-use crate::{blobs::Call, fleet::PoolUser, state::record::Record};
+use crate::{
+    blobs::Call,
+    fleet::PoolUser,
+    state::record::{Accepted, Record},
+};
 use sealrun_client::seal_recovery;
 use sealrun_protocol::{
-    Address, BlobId, Hash, JobId, PublicKeys, Reader,
+    Address, BlobId, GrantId, Hash, JobId, PublicKeys, Reader,
     fleet::Aliases,
     policy::{Backup, Ends, Page, PageRef, Readers, Regrants, Rules, dated},
     route::LinkCommand,
 };
 use sealrun_storage::Disk;
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 /// Clients repeat themselves, so an answer may be dropped.
 const MAX_HELD: usize = 16_384;
@@ -37,6 +45,8 @@ pub struct Policy {
     held: Vec<Step>,
     readers: Arc<Readers>,
     pool_users: Vec<PoolUser>,
+    /// What those were worked out from.
+    grants_in_pools: BTreeSet<(Address, GrantId)>,
     /// Who may rebuild the worker, each with the fleet that they administer, if that is why.
     holders: BTreeMap<Address, Option<Address>>,
     /// The worker's keys, sealed to each holder whose own keys have come.
@@ -57,6 +67,11 @@ impl Policy {
         match record {
             Record::Fleet(crate::fleet::Record::Lease(..)) => {}
             Record::Grant(_) | Record::Owner(_) | Record::Fleet(_) => self.note_change(),
+            Record::Accepted(Accepted { head, child: Some(child), .. })
+                if self.grants_in_pools.insert((child.parent.pool, head.grant)) =>
+            {
+                self.note_change()
+            }
             _ => self.is_unwritten |= record.is_deletion(),
         }
     }
@@ -147,9 +162,12 @@ impl<D: Disk> Worker<D> {
             return;
         }
         self.sessions.retain_watchers(|user, job| self.state.may_read(user, job));
-        let fleet = self.config.fleet.as_ref().zip(self.roster());
-        self.policy.pool_users =
-            fleet.map_or_else(Vec::new, |(own, roster)| self.state.pool_users(own.fleet, roster));
+        let (fleet, grants) =
+            (self.config.fleet.as_ref().zip(self.roster()), self.state.grants_in_pools());
+        self.policy.pool_users = fleet.map_or_else(Vec::new, |(own, roster)| {
+            self.state.pool_users(own.fleet, roster, &grants)
+        });
+        self.policy.grants_in_pools = grants;
         let (readers, holders) = (self.readers(), self.holders());
         if readers != *self.policy.readers {
             self.policy.readers = readers.into();
@@ -260,7 +278,7 @@ impl<D: Disk> Worker<D> {
 
     fn regrants(&self) -> Regrants {
         let ended = self.state.grants.values().filter(|grant| !grant.live);
-        let former = std::collections::BTreeSet::from_iter(ended.map(|grant| grant.address));
+        let former = BTreeSet::from_iter(ended.map(|grant| grant.address));
         let live = self.state.live_grants();
         live.filter(|it| former.contains(&it.address) || self.state.next_ended(&it.name) > 0)
             .map(|grant| (grant.address, grant.id))

@@ -68,14 +68,16 @@ impl<D: Disk> Worker<D> {
         if readers.len() > MAX_NAMED_READERS {
             return Err(format!("a job can name at most {MAX_NAMED_READERS} readers; use a group"));
         }
-        match readers.iter().find(|reader| !self.state.knows(&self.in_full(reader))) {
-            Some(Reader::Person(name)) => {
+        readers.iter().try_for_each(|it| self.check_reader(request.user, it))
+    }
+
+    pub(super) fn check_reader(&self, user: Address, reader: &Reader) -> Result<(), String> {
+        match reader {
+            _ if self.state.knows(&self.in_full(reader)) => self.check_namesake(user, reader),
+            Reader::Person(name) => {
                 Err(format!("the worker has no user {name:?} to share it with"))
             }
-            Some(Reader::Group(name)) => {
-                Err(format!("the worker has no user in the group {name:?}"))
-            }
-            None => readers.iter().try_for_each(|it| self.check_namesake(request.user, it)),
+            Reader::Group(name) => Err(format!("the worker has no user in the group {name:?}")),
         }
     }
 

@@ -114,7 +114,7 @@ impl<D: Disk> Worker<D> {
             paused: self.state.pauses.of_worker().is_some(),
             pauses: self.pauses(),
             needs_own_word: self.needs_own_word(),
-            keys: self.state.keys.len(),
+            keys: self.state.keys.own_len(),
             max_keys: self.config.max_keys,
             users: self.state.live_grants().count(),
             owner: self.state.owner.as_ref().map(|owner| owner.address),

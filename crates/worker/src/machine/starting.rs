@@ -300,8 +300,11 @@ impl<D: Disk> Worker<D> {
     /// The only way back to the queue for a job whose start is recorded.
     pub(super) fn requeue(&mut self, start: Unspent) -> Result {
         let job = start.job();
-        if let Some(why) = &self.scheduler[&job].cancelled {
-            return self.end(job, unstarted(State::Cancelled, why));
+        // No review of the queue may follow, and a pool's gate never sees a job that no member may run.
+        if let Some(end @ (Obstacle::Cancelled { .. } | Obstacle::Revoked)) =
+            self.gate().of_right(job)
+        {
+            return self.turn_away(job, end);
         }
         self.record(Record::Requeued(job))?;
         self.set_stage(job, Stage::Queued);

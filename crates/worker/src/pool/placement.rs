@@ -243,7 +243,7 @@ impl Dispatcher {
         })
     }
 
-    /// Asks for the children back that wait on one member while another could run them.
+    /// Asks for the children back that wait on one member while another could run them, or on a former one.
     pub(super) fn rebalance(&mut self, from: Address, epoch: Epoch, tick: Duration) {
         let (member, mut recalled) = (&self.members[&from], Vec::new());
         for (id, held) in member.stuck(tick).filter(|(id, _)| member.can_give_back(id, epoch)) {
@@ -256,7 +256,7 @@ impl Dispatcher {
             let others =
                 others.filter(|(at, it)| it.disk() >= disk && !standing_of(*at).is_aside());
             let others = others.map(|(_, it)| slots(it, job.task, tick));
-            if others.sum::<usize>() <= recalled.len() {
+            if member.is_listed && others.sum::<usize>() <= recalled.len() {
                 continue;
             }
             recalled.push((*id, job.id, awaited));

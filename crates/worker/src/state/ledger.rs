@@ -17,6 +17,8 @@ const NAME: Range<usize> = 0..16;
 /// The same for keys that differ only in case.
 const FAMILY: Range<usize> = 16..32;
 const SPELLING: Range<usize> = 32..40;
+/// Begins the name of an entry that a member has for a pool's job.
+const FOR_A_POOL: [u8; 6] = [0xff; 6];
 
 /// Hashes of a user's name, of the key with its case folded, and of the key with its case kept.
 /// An entry without a scope is older, and has one hash of the key as typed in place of those two.
@@ -43,6 +45,8 @@ pub struct Ledger {
     /// Whether a release has left an entry that does not say its root.
     lacks_roots: bool,
     has_older_keys: bool,
+    /// How many entries are [a child's](KeyId::of_child).
+    of_children: usize,
     /// Whether a release has left an entry that only a guess at its numbering finds.
     pub needs_guesses: bool,
 }
@@ -68,13 +72,24 @@ impl Ledger {
         self.keys.len()
     }
 
+    /// Leaves out the entries of children, which count against their pools' limits.
+    pub fn own_len(&self) -> usize {
+        self.keys.len() - self.of_children
+    }
+
     pub fn home(&self, id: &KeyId) -> Option<KeyHome> {
         Some(self.keys.get(id)?.0)
     }
 
     pub fn insert(&mut self, id: KeyId, home: KeyHome, scope: Option<KeyScope>) {
         self.has_older_keys |= scope.is_none();
-        self.keys.insert(id, (home, scope));
+        let is_new = self.keys.insert(id, (home, scope)).is_none();
+        self.of_children += usize::from(is_new && id.is_of_child());
+    }
+
+    /// For an entry that never held its key.
+    pub fn remove(&mut self, id: &KeyId) {
+        self.of_children -= usize::from(self.keys.remove(id).is_some() && id.is_of_child());
     }
 
     /// Call it just before the entry is [inserted](Self::insert).
@@ -114,11 +129,13 @@ impl Ledger {
     /// The bounds are in the order of the bytes.
     pub fn forget(&mut self, low: KeyId, high: KeyId, time_ms: u64) {
         if low == high {
-            self.keys.remove(&low);
+            self.remove(&low);
             self.forgotten_ms.insert(low, time_ms);
         } else {
-            let gone = self.keys.extract_if(.., |id, _| (low.0..=high.0).contains(&id.0));
-            self.forgotten_ms.extend(gone.map(|(id, _)| (id, time_ms)));
+            for (id, _) in self.keys.extract_if(.., |id, _| (low.0..=high.0).contains(&id.0)) {
+                self.of_children -= usize::from(id.is_of_child());
+                self.forgotten_ms.insert(id, time_ms);
+            }
         }
     }
 
@@ -227,9 +244,20 @@ impl KeyId {
         Self::new("", key)
     }
 
-    /// The lowest and highest ID of a name's keys, in the order of the bytes.
-    pub fn bounds(name: &str) -> (Self, Self) {
-        (Self::of(name), Self::of(name).filled(FAMILY.start..SPELLING.end, 0xff))
+    /// What a member files a pool's job under. It is not the user's own, so it answers none of their
+    /// requests. And each child has one, so that none takes the place of one that ran.
+    pub fn of_child(name: &str, key: &str, child: JobId) -> Self {
+        Self::new(name, key).for_a_pool().with(SPELLING, Hash::of(&child.0))
+    }
+
+    pub fn is_of_child(&self) -> bool {
+        self.0.starts_with(&FOR_A_POOL)
+    }
+
+    /// The lowest and highest ID of a name's own keys, and of its children's, in the order of the bytes.
+    pub fn bounds(name: &str) -> [(Self, Self); 2] {
+        let lowest = [Self::of(name), Self::of(name).for_a_pool()];
+        lowest.map(|low| (low, low.filled(FAMILY.start..SPELLING.end, 0xff)))
     }
 
     pub fn is_spelt_as(&self, other: Self) -> bool {
@@ -242,6 +270,11 @@ impl KeyId {
 
     pub fn family(&self) -> Family {
         Family(self.0[FAMILY].try_into().expect("it has that length"))
+    }
+
+    fn for_a_pool(mut self) -> Self {
+        self.0[..FOR_A_POOL.len()].copy_from_slice(&FOR_A_POOL);
+        self
     }
 
     fn family_bounds(self) -> (Self, Self) {
@@ -275,6 +308,11 @@ impl KeyId {
 impl NameId {
     pub fn new(name: &str) -> Self {
         KeyId::of(name).name()
+    }
+
+    /// See [`KeyId::of_child`].
+    pub fn in_pools(name: &str) -> Self {
+        KeyId::of(name).for_a_pool().name()
     }
 }
 
@@ -336,7 +374,7 @@ mod tests {
         assert_eq!(found(&ledger, "FC1 ", Case::Kept), [1, 0]);
         assert_eq!(found(&ledger, "FC1", Case::Folded), [0, 1, 2]);
         assert_eq!(found(&ledger, "FC2", Case::Folded), [0; 0]);
-        let (low, high) = KeyId::bounds("ada");
+        let [(low, high), _] = KeyId::bounds("ada");
         ledger.forget(low, high, 7);
         let time = |name, key| ledger.forgotten_ms(&KeyId::as_typed(name, key));
         assert_eq!((time("ada", "FC1"), time("ada", "FC2")), (Some(7), None));

@@ -38,6 +38,8 @@ pub struct State {
     pub far_cancels: BTreeMap<Hash, record::FarCancels>,
     /// When keys were last forgotten.
     pub forgot_ms: Option<u64>,
+    /// See [`Record::GapEnded`].
+    pub gap_ended_ms: u64,
     /// Every task that has ever had `require_key`.
     pub once_keyed: BTreeSet<String>,
     pub keyed_until_ms: BTreeMap<String, u64>,
@@ -157,6 +159,7 @@ pub enum Subject {
     Dropped(JobId),
     FarCancels(Hash),
     Forgot,
+    GapEnded,
     MemberTasks(Address),
     Pin(sealrun_protocol::RowName),
 }
@@ -216,6 +219,7 @@ impl State {
             Record::FarCancels(user, it) => drop(self.far_cancels.insert(*user, *it)),
             Record::Dropped(job, deadline_ms) => drop(self.dropped.insert(*job, *deadline_ms)),
             Record::Forgot(time_ms) => self.forgot_ms = self.forgot_ms.max(Some(*time_ms)),
+            Record::GapEnded(time_ms) => self.gap_ended_ms = self.gap_ended_ms.max(*time_ms),
             Record::Invite(invite) => drop(self.invites.insert(invite.secret_hash, invite.clone())),
             Record::Floor(floor_ms) => {
                 self.floor_ms = self.floor_ms.max(*floor_ms);
@@ -225,7 +229,9 @@ impl State {
             }
             Record::Pauses(pauses) => self.pauses = pauses.clone(),
             Record::Accepted(accepted) => {
+                // A child's key was spent by its pool.
                 let scope = accepted.scope.or(accepted.key.map(|_| KeyScope::User));
+                let scope = scope.filter(|_| accepted.child.is_none());
                 self.begin(accepted.head, Phase::Accepted, scope, accepted.replaced.is_some(), seq);
                 if seq != UNWRITTEN {
                     self.accepted_in.insert((seq, Some(accepted.head.grant)));
@@ -351,6 +357,7 @@ impl State {
             }
             Subject::Pin(sheet) => Some(Record::Pin(sheet, *self.pools.pins.get(&sheet)?)),
             Subject::Forgot => self.forgot_ms.map(Record::Forgot),
+            Subject::GapEnded => Some(Record::GapEnded(self.gap_ended_ms)),
             Subject::Invite(hash) => self.invites.get(&hash).cloned().map(Record::Invite),
         }
     }
@@ -522,6 +529,7 @@ impl State {
             self.last_ended.insert(grant.name.clone(), (ended, grant.address));
         }
         self.names.insert(NameId::new(&grant.name), grant.name.clone());
+        self.names.insert(NameId::in_pools(&grant.name), grant.name.clone());
         self.once_granted.insert(grant.address);
         self.grants.insert(grant.id, grant.clone());
     }
@@ -535,7 +543,8 @@ impl Record {
 
 impl Job {
     pub fn is_uncollected(&self) -> bool {
-        self.phase == Phase::Ended && matches!(self.claim, Claim::Open | Claim::Overdue)
+        self.phase == Phase::Ended
+            && matches!(self.claim, Claim::Open | Claim::Delivered | Claim::Overdue)
     }
 }
 
@@ -596,6 +605,7 @@ impl Subject {
             Record::FarCancels(user, _) => Some(Self::FarCancels(*user)),
             Record::Dropped(job, _) => Some(Self::Dropped(*job)),
             Record::ForgetKeys(..) | Record::Forgot(_) => Some(Self::Forgot),
+            Record::GapEnded(_) => Some(Self::GapEnded),
             Record::Invite(invite) => Some(Self::Invite(invite.secret_hash)),
             _ => None,
         }

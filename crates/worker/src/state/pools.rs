@@ -3,7 +3,7 @@
 use super::record::{Accepted, Record};
 use sealrun_protocol::{
     Address, Hash, JobId, RowName,
-    pool::{Definition, Parent},
+    pool::{Child, Definition, Parent},
 };
 use std::collections::BTreeMap;
 
@@ -31,6 +31,11 @@ impl Saved {
 
     pub fn is_child(&self, job: &JobId) -> bool {
         self.children.contains_key(job)
+    }
+
+    /// Those of a pool's job.
+    pub fn children_of(&self, job: JobId) -> impl Iterator<Item = JobId> {
+        self.children.range(Child::family(job)).map(|(child, _)| *child)
     }
 
     pub fn is_child_of(&self, pool: Address, job: &JobId) -> bool {

@@ -154,6 +154,9 @@ pub enum Record {
     /// In a pool: the definition under which a sheet's jobs of one task run.
     #[n(130)]
     Pin(#[n(0)] sealrun_protocol::RowName, #[n(1)] Hash),
+    /// When the last pause after a gap ended.
+    #[n(147)]
+    GapEnded(#[n(0)] u64),
     #[n(19)]
     Stored(#[n(0)] Stored),
     #[n(20)]
@@ -465,6 +468,9 @@ pub enum Claim {
     Overdue,
     #[n(3)]
     GivenUp,
+    /// A child whose user has saved the result. It is kept as an open one is, until its pool drops the job.
+    #[n(4)]
+    Delivered,
 }
 
 impl Record {
@@ -507,7 +513,7 @@ impl Accepted {
 
     /// The [`KeyId::folded`] of an older record, whose own ID is of the key as typed.
     pub fn refolded(&self) -> Option<KeyId> {
-        let own = self.key?;
+        let own = self.key.filter(|it| !it.is_of_child())?;
         let folded = KeyId::folded(&codec::decode::<Request>(&self.request.body).ok()?.key?);
         (!own.is_spelt_as(folded)).then_some(folded)
     }

@@ -61,6 +61,7 @@ impl<D: Disk> Worker<D> {
 
     fn is_kept(&self, job: &JobId, known: &Job) -> bool {
         let is_retained = known.phase == Phase::Ended && known.claim != Claim::GivenUp;
-        known.is_uncollected() || is_retained && self.state.user_of(job).is_none()
+        known.is_uncollected() && known.claim != Claim::Delivered
+            || is_retained && self.state.user_of(job).is_none()
     }
 }

@@ -74,7 +74,7 @@ impl<D: Disk> Worker<D> {
             }
             return Err((Reason::Expired, why));
         }
-        if request.key.is_some() && self.state.keys.len() >= self.config.max_keys {
+        if request.key.is_some() && self.state.keys.own_len() >= self.config.max_keys {
             let why =
                 "the key ledger is full; the worker's owner can raise max_keys or forget keys";
             return Err((Reason::LedgerFull, why.into()));
@@ -92,6 +92,11 @@ impl<D: Disk> Worker<D> {
         }
         if self.executor.refused_tasks().any(|it| it.name == *name) {
             return Err((Reason::NotAllowed, not_in_pools(name)));
+        }
+        // An earlier client would ask the pool's own mirrors for a large result, and never get it.
+        if self.config.is_pool() && request.takes_trees.is_none() {
+            let why = "a pool needs sealrun 0.6.0 or later on your machine; upgrade, or name one of its members";
+            return Err((Reason::NotAllowed, why.into()));
         }
         let unknown = || (Reason::UnknownTask, format!("the worker has no task {name:?}"));
         let task = self.config.tasks.get(name).ok_or_else(unknown)?;

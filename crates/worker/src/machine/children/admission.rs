@@ -6,13 +6,14 @@ use crate::{
     machine::{Mode, Result, Worker, admission::Decision, sessions::Caller},
     state::{
         Phase,
+        ledger::KeyId,
         record::{Accepted, Grant, Head, Record},
     },
 };
 use sealrun_protocol::{
     Address, GrantId, Hash, JobId,
     fleet::{Kind, Roster},
-    job::{Reason, Request, Verdict},
+    job::{KeyScope, Reason, Request, Verdict},
     pool::{Child, Work},
     signed::{Signed, Verifier},
 };
@@ -62,9 +63,13 @@ impl<D: Disk> Worker<D> {
         };
         head.grant = request.grant;
         let bytes = signed.body.len();
-        // Its key and its row are the pool's to remember.
-        let plain = self.acceptance(head, signed, &request, task);
-        self.record(Record::Accepted(Accepted { child: Some(child.into()), ..plain }))?;
+        // The pool answers for its key and its row. But the task may gain `require_key` here once this
+        // worker has left the pool, and the key must then count.
+        let user = &self.state.grants[&request.grant].name;
+        let key = request.key.as_ref().map(|key| KeyId::of_child(user, key, id));
+        let (scope, plain) =
+            (key.map(|_| KeyScope::User), self.acceptance(head, signed, &request, task));
+        self.record(Record::Accepted(Accepted { key, scope, child: Some(child.into()), ..plain }))?;
         self.parents.leases.add(id, child, offered_ms);
         self.enqueue(id, request, task, bytes);
         Ok(())
@@ -116,7 +121,11 @@ impl<D: Disk> Worker<D> {
         let grant =
             grant.ok_or_else(|| denied("the identity that signed it has no grant there"))?;
         let (signed, request) = verified.into_parts();
-        let request = child.as_own(request, grant.id);
+        let mut request = child.as_own(request, grant.id);
+        // The others read it in the pool. Here such a name is nobody's, or somebody else's.
+        if let Some(readers) = &mut request.readers {
+            readers.retain(|it| self.check_reader(request.user, it).is_ok());
+        }
         // The pool has judged its key, its large inputs and its sources.
         let mut own = request.clone();
         own.spell_out();

@@ -22,7 +22,10 @@ impl<D: Disk> Worker<D> {
         else {
             return Ok(());
         };
-        if self.is_in_a_gap(child.epoch, has_key) {
+        // The owner's word is about the jobs that still waited, and a light gap renames nothing.
+        let is_uncovered =
+            has_key && self.last_verdict(id, known)?.time_ms < self.state.gap_ended_ms;
+        if is_uncovered || self.is_in_a_gap(child.epoch, has_key) {
             self.declare(caller.session, id, Verdict::Unknown(MAY_HAVE_RUN.into()));
         } else if let Some(why) = self.journal.awaited_proof().filter(|_| has_key) {
             self.sessions.send(caller.session, WorkerMessage::Waiting(id, why));

@@ -47,6 +47,8 @@ struct Contact {
     open: Option<Vec<JobId>>,
     /// The last child in its last review.
     reviewed: JobId,
+    /// Likewise, among the leases in its last offer.
+    asked: JobId,
 }
 
 impl Parents {
@@ -133,6 +135,10 @@ impl<D: Disk> Worker<D> {
                 self.answer(caller.session, child, false);
             }
             Order::Delivered(child) if self.state.pools.is_child_of(caller.user, &child) => {
+                let known = self.state.jobs[&child];
+                if known.is_uncollected() && known.claim != Claim::Delivered {
+                    self.record(Record::Claim(child, Claim::Delivered))?;
+                }
                 self.mark_blobs_delivered(child)
             }
             Order::Delete(_) | Order::Lend(..) | Order::Delivered(_) => {}
@@ -164,10 +170,13 @@ impl<D: Disk> Worker<D> {
         (self.state.pools.is_child(&job) && self.requires_key(task)).then(|| not_in_pools(task))
     }
 
-    /// Whether the job is a child that its user may have abandoned. Waiting for the pool would hold up
-    /// other jobs, so it is handed back.
+    /// Whether the job is a child that its user may have abandoned, or is of a pool that this worker has
+    /// left. Waiting for the pool would hold up other jobs, so it is handed back.
     pub(super) fn is_lapsed_child(&self, job: JobId) -> bool {
-        self.parents.leases.has_lapsed(&job, self.state.clock.time_ms())
+        let pool =
+            self.state.pools.children.get(&job).and_then(|it| self.parents.all.get(&it.pool));
+        (pool.is_some_and(|it| !it.is_member)
+            || self.parents.leases.has_lapsed(&job, self.state.clock.time_ms()))
             && self.can_vouch_for(&self.scheduler[&job])
     }
 
@@ -201,6 +210,10 @@ impl<D: Disk> Worker<D> {
 
     fn offer(&mut self, pool: Address, number: u64) -> Offer {
         let disk = self.room_left().disk;
+        let asked = &mut self.parents.all.get_mut(&pool).expect("it is known").asked;
+        let is_waiting = |job: &JobId| self.scheduler.get(job).is_some_and(|it| it.is_queued());
+        let lapsing =
+            self.parents.leases.due((pool, asked), self.state.clock.time_ms(), is_waiting);
         let gate = self.gate();
         let is_open = self.mode == Mode::Open
             && gate.of_worker().is_none()
@@ -228,7 +241,7 @@ impl<D: Disk> Worker<D> {
             others,
             disk,
             cramped: cramped.take(CRAMPED_PER_OFFER).collect(),
-            lapsing: self.parents.leases.due(pool, self.state.clock.time_ms()),
+            lapsing,
         }
     }
 

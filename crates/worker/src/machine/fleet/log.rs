@@ -171,7 +171,8 @@ impl<D: Disk> Worker<D> {
                 let later = extensions.filter_map(|(&(job, first), user)| {
                     (first == *named && self.is_sent_by(job, user)).then_some(job)
                 });
-                for job in Vec::from_iter(later.chain([*named])) {
+                let children = self.state.pools.children_of(*named);
+                for job in Vec::from_iter(later.chain(children).chain([*named])) {
                     let job = self.original(job)?;
                     if self.scheduler.get(&job).is_some() {
                         self.cancel(job, BY_ORDER)?;

@@ -13,12 +13,13 @@ use sealrun_protocol::{
     fleet::{Grant, Kind, Loss, Mark, Replica, Report, Roster},
     job::Statement,
     message::WorkerMessage,
+    pool::Child,
     route::LinkEvent,
 };
 use sealrun_storage::Disk;
 use serde_json::json;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap},
     time::Duration,
 };
 
@@ -42,7 +43,7 @@ pub struct Fleet {
     /// The grants match the settings and the roster.
     is_applied: bool,
     /// The jobs that orders cancel. One may still be in its user's outbox.
-    cancelled: HashSet<JobId>,
+    cancelled: BTreeSet<JobId>,
     /// The grants of each user who has one that expires.
     expiring: HashMap<String, Vec<Grant>>,
 }
@@ -276,8 +277,12 @@ impl<D: Disk> Worker<D> {
         self.fleet.member.iter_mut().for_each(Member::read_soon);
     }
 
-    /// By its own ID, or by that of a request that it extends, once it is known whose it is.
+    /// By its own ID, or by that of a request that it extends, once it is known whose it is. A child
+    /// also goes by its job's.
     pub(super) fn is_cancelled_by_fleet(&self, job: JobId) -> bool {
+        if self.state.pools.is_child(&job) {
+            return self.fleet.cancelled.range(Child::family(job)).next().is_some();
+        }
         let all = self.state.extensions.range((job, JobId([0; 32]))..=(job, JobId([0xff; 32])));
         let firsts =
             all.filter(|(_, user)| self.is_sent_by(job, user)).map(|((_, first), _)| first);

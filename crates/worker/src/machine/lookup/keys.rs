@@ -48,6 +48,8 @@ pub struct KeyUse {
     replaced: Vec<JobId>,
     pub(super) entry: Match,
     accepted_ms: Option<u64>,
+    /// It is a child that has ended unstarted, so its pool alone knows what became of the key.
+    is_void: bool,
 }
 
 /// The entry of the ledger that a replacement takes over.
@@ -405,19 +407,19 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// The entries that a name has for a key.
+    /// The entries that a name has for a key, with those of its children that are in the key's way.
     pub(in crate::machine) fn entries_of(&mut self, name: &str, key: &str) -> Result<Vec<KeyId>> {
-        let own = self.own_entries(name, key);
+        let mut others = self.own_entries(name, key);
         // Forgetting allows a second run, so it takes only the entry that the key leads to.
-        if let Some(entry) = own.iter().find(|entry| entry.same_case) {
-            return Ok(vec![entry.id]);
-        }
-        let mut shared = Vec::new();
-        for entry in own {
+        let mut all = Vec::from_iter(others.iter().find(|it| it.same_case).map(|it| it.id));
+        others.retain(|_| all.is_empty());
+        let entries = self.state.keys.matches(key, Case::Folded).into_iter();
+        others.extend(entries.filter(|it| it.id.name() == NameId::in_pools(name)));
+        for entry in others {
             let used = self.key_use(entry)?;
-            shared.extend(self.is_shared(&used).then_some(entry.id));
+            all.extend(self.is_shared(&used).then_some(entry.id));
         }
-        Ok(shared)
+        Ok(all)
     }
 
     /// Every user's retained jobs with this key, in any letter case.
@@ -500,6 +502,7 @@ impl<D: Disk> Worker<D> {
     /// An older entry may not say what its key named, and then counts as shared.
     pub(super) fn is_shared(&self, used: &KeyUse) -> bool {
         match (used.entry.scope, used.work.task()) {
+            _ if used.is_void => false,
             (Some(KeyScope::Worker), _) | (None, None) => true,
             (_, task) => task.is_some_and(|task| self.shares_key(task, used.accepted_ms)),
         }
@@ -541,7 +544,11 @@ impl<D: Disk> Worker<D> {
     pub(super) fn key_use(&mut self, entry: Match) -> Result<KeyUse> {
         match entry.home {
             KeyHome::Job(job) => {
-                let accepted = self.accepted(job, self.state.jobs[&job])?;
+                let known = self.state.jobs[&job];
+                let accepted = self.accepted(job, known)?;
+                let is_void = accepted.child.is_some()
+                    && known.phase == Phase::Ended
+                    && self.ending(job, known)?.summary.started == Some(false);
                 let work = Work::of(&accepted, &self.config.tasks)?;
                 let accepted_ms = self.time_if_once_keyed(&accepted, work.task())?;
                 let replaced = accepted.replaced.unwrap_or_default();
@@ -554,6 +561,7 @@ impl<D: Disk> Worker<D> {
                     replaced,
                     entry,
                     accepted_ms,
+                    is_void,
                 })
             }
             KeyHome::Spent(seq) => self.find(seq, |record| match record {
@@ -566,6 +574,7 @@ impl<D: Disk> Worker<D> {
                     objection: None,
                     entry,
                     accepted_ms: spent.accepted_ms,
+                    is_void: false,
                 }),
                 _ => None,
             }),

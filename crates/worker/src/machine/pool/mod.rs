@@ -301,6 +301,7 @@ impl<D: Disk> Worker<D> {
         if release.is_none() {
             let Some(access) = self.sealed_access(job, &ran_on)? else { return Ok(()) };
             ran_on.access = Some(access);
+            self.mailbox.note_on_member(job);
         }
         let member = ran_on.member;
         let (epoch, tick) = (self.journal.epoch(), self.now.tick);

@@ -98,6 +98,7 @@ fn job_of(record: &Record) -> Option<JobId> {
         | Record::SpentKey(_)
         | Record::Row(_)
         | Record::CancelSet(_)
+        | Record::GapEnded(_)
         | Record::ForgetKeys(..) => None,
     }
 }

@@ -64,6 +64,37 @@ fn a_job_does_not_move_on_a_word_that_first_commits_after_a_gap() -> Told {
 }
 
 #[test]
+fn a_keyed_job_does_not_move_on_a_word_from_before_a_light_gap() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    let job = pool.queue_on_first(Some("Q"))?;
+    pool.world().switch_off(POOL);
+    pool.idle(5)?;
+    let [restored, witness, absent] = pool.mirrors_of_first();
+    let disk = pool.world().nodes[restored].disk.copy();
+    pool.world().nodes[absent].deaf_until = Duration::MAX;
+    pool.run_on_a_clone(job)?;
+
+    // It hands the child back before it hears from any mirror.
+    let world = pool.world();
+    world.nodes[witness].deaf_until = Duration::MAX;
+    world.swap_mirror_disk(restored, &disk);
+    world.nodes[absent].deaf_until = Duration::ZERO;
+    world.resume(MEMBER);
+    world.stop_gently(FIRST);
+    pool.idle(90)?;
+    let dead = pool.world().nodes[witness].address;
+    pool.world().declare_dead(FIRST, dead);
+    pool.idle(60)?;
+    let status = pool.world().status(FIRST).expect("it runs");
+    assert!(status.queued == 0 && status.pauses.iter().any(|it| it.waiting_for.is_some()));
+    status.pauses.iter().for_each(|_| pool.world().end_a_pause(FIRST));
+    pool.resume(SECOND);
+    pool.world().switch_on(POOL);
+    assert_eq!(pool.await_ending(job)?, MAY_HAVE_RUN);
+    Ok(())
+}
+
+#[test]
 fn a_child_waits_out_a_rebuilt_relay_on_its_member() -> Told {
     for key in [None, Some("Q")] {
         let mut pool = PoolStory::with_only(FIRST)?;
@@ -123,18 +154,20 @@ fn a_job_that_waits_on_a_member_is_suspended_with_its_identity() -> Told {
 
 #[test]
 fn a_job_that_a_members_owner_cancels_does_not_move() -> Told {
-    let mut pool = PoolStory::with_only(FIRST)?;
-    let job = pool.queue_on_first(None)?;
-    // A child's ID begins as its job's does.
-    pool.world().command(FIRST, Command::Cancel { job: job.to_string()[..16].into() });
-    pool.resume(FIRST);
-    assert_eq!(pool.await_ending(job)?, (State::Cancelled, Some(false)));
+    // A child's ID only begins as its job's does.
+    for digits in [16, 64] {
+        let mut pool = PoolStory::with_only(FIRST)?;
+        let job = pool.queue_on_first(None)?;
+        pool.world().command(FIRST, Command::Cancel { job: job.to_string()[..digits].into() });
+        pool.resume(FIRST);
+        assert_eq!(pool.await_ending(job)?, (State::Cancelled, Some(false)));
+    }
     Ok(())
 }
 
 impl PoolStory {
     /// The member is paused, and has accepted the child.
-    fn queue_on_first(&mut self, key: Option<&str>) -> Told<JobId> {
+    pub(super) fn queue_on_first(&mut self, key: Option<&str>) -> Told<JobId> {
         let draft = Draft { key: key.map(Into::into), ..self.story().draft("quick") };
         let job = self.world().submit(0, vec![draft])[0];
         self.await_placement()?;
@@ -162,7 +195,7 @@ impl PoolStory {
     }
 
     /// The pool is off, so that it does not hear of the run, and a member starts only what that still wants.
-    fn renew_lease(&mut self, copy: usize) -> Told {
+    pub(super) fn renew_lease(&mut self, copy: usize) -> Told {
         let (mut children, mut next) = (Vec::new(), Some(0));
         while let Some(entry) = next {
             let part = self.ask(copy, Command::ExportFrom { entry })?;

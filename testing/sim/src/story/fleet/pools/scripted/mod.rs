@@ -1,6 +1,7 @@
 //! Scripted stories of a pool whose members have one slot each, and whose tasks end well.
 
 mod gaps;
+mod members;
 mod moves;
 mod orders;
 mod placement;

@@ -1,12 +1,15 @@
 //! A member keeps a result for as long as the pool owes it, and no longer.
 
-use super::{FIRST, POOL, PoolStory, SUCCEEDED, Told};
+use super::{FIRST, POOL, PoolStory, SECOND, SUCCEEDED, Told};
 use crate::{
-    story::grants::GUEST,
-    world::{Sizes, Who, blob_of},
+    story::{
+        fleet::{ADA, GROUP, pools::name},
+        grants::GUEST,
+    },
+    world::{Confirmed, Sizes, Who, blob_of},
 };
 use sealrun_client::core::Draft;
-use sealrun_protocol::{BlobId, JobId, Secret, message::ClientMessage};
+use sealrun_protocol::{BlobId, JobId, Secret, fleet::Grant, message::ClientMessage};
 use sealrun_transfer::{answer::ReadPieces, stored::Stored};
 use std::time::Duration;
 
@@ -100,6 +103,24 @@ fn a_revoked_user_releases_no_result_in_a_pool() -> Told {
     pool.pass_weeks_with_reviews()?;
     assert!(pool.keeps(blob));
     Ok(())
+}
+
+#[test]
+fn a_pools_result_outlasts_its_users_grant_on_a_member_that_is_off() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    pool.story().guests_card()?;
+    let (job, _) = pool.make_large_result(GUEST, Some("A1"))?;
+    pool.idle(10)?;
+    pool.world().switch_off(Who::Copy(FIRST));
+    pool.fleet.edit(ADA, |edit| {
+        edit.disallow(GROUP, None)?;
+        edit.allow(Grant { worker: Some(name(SECOND)), ..Grant::of_all(GROUP) })?;
+        Ok(Confirmed::default())
+    })?;
+    pool.spread_edits()?;
+    let by = pool.world().now + Duration::from_secs(180);
+    assert!(pool.world().checker.owed_blobs(by).into_iter().any(|it| it.job == job));
+    pool.fetch_what_is_owed()
 }
 
 #[test]

@@ -92,7 +92,7 @@ impl PoolStory {
         self.world().submit(0, vec![draft])[0]
     }
 
-    fn redefine(&mut self, member: usize, from: &str, to: &str) {
+    pub(super) fn redefine(&mut self, member: usize, from: &str, to: &str) {
         let text = self.world().site(member).settings.replace(from, to);
         self.world().reload(member, text);
     }
