@@ -340,9 +340,10 @@ impl<D: Disk> Worker<D> {
                 replaced: accepted.replaced,
                 moves: self.state.moves.get(&job).copied(),
             };
-            match key.is_of_child() && summary.started == Some(false) {
-                true => self.state.keys.remove(&key),
-                false => self.record(Record::SpentKey(spent))?,
+            if key.is_of_child() && summary.started == Some(false) {
+                self.state.keys.remove(&key);
+            } else {
+                self.record(Record::SpentKey(spent))?;
             }
         }
         self.keep_row_ending(job, known)?;
