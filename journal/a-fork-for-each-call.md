@@ -1,7 +1,7 @@
 # A fork for each call
 
 **Problem.** Most of a lab's short jobs are Python, and each paid for its imports: a new Python with NumPy takes about 138 ms of CPU. Users also had to write a program around
-their function. [The manual](../docs/functions.md) says what was built, and [performance](../docs/performance.md#python-functions) has its timings.
+their function. This is what 0.6.0 did, until [a new Python for each call](a-new-python-for-each-call.md) replaced it.
 
 ## Whose child the fork is
 
@@ -48,3 +48,14 @@ The fork hooks of those two modules come back as soon as the user's module impor
 - Idle imports are not subtracted from the worker's `resources`. The scheduler does not know what a slot holds.
 - An offer does not prefer a slot that has its import. A lone caller on a worker with many warm shims can therefore pay for the import once in each.
 - No simulated shim has an importer, and no test cuts a machine's power under a function. The starts are those of any job.
+
+## Its timings in 0.6.0
+
+`bench/functions.py --rounds 1 PART` times calls with 32 slots and three nodes. The last two
+rows are one run each. The script also tries Parsl, which gave no figure.
+
+| Part | What is timed | sealrun | For comparison |
+|---|---|---|---|
+| `single` | One call, median | 12.6, 12.6, 14.0 ms | A command in place of the function: 9.8, 9.9, 10.9 ms |
+| `calls` | 20,000 calls that return their argument | 8.4 s, using 132 s of CPU | Dask: 13.9 s, using 45 s of CPU |
+| `tiles` | 5,000 calls, each with a NumPy array and 100 ms of computing | 20.3 s | `concurrent.futures`: 17.1 s |

@@ -20,4 +20,10 @@ So `warm` still counts there, and nowhere else. The price is that a `definition`
 
 ## What a call costs
 
-Not yet measured on this commit.
+The median `cpu_seconds` of 25 calls of a function that does nothing, in three runs of each version in turn. Python was 3.11, on a crowded machine of 8 cores. Sweeps were not timed.
+
+| The module imports | 0.6.0's fork | A new Python |
+|---|---|---|
+| Nothing | 4, 5, 4 ms | 58, 55, 52 ms |
+| NumPy | 6, 6, 6 ms | 173, 194, 233 ms |
+| pandas | 15, 13, 18 ms | 660, 618, 767 ms |

@@ -13,4 +13,4 @@ A wrong guess was that shims could enter the unit while it waits to restart: sys
 
 **Cost.** After both units are restarted under a job, no other job starts until the running ones have ended. A unit with another `User`, or without `Delegate=yes`, now holds jobs where it gave a warning.
 
-**Tests.** `field/after-a-library-update-jobs-that-are-killed-for-memory-succeed`, and two cases of `testing/systemd`: `every_unit_restarts_under_a_running_job` and `no_cgroup_is_used_without_proof_that_it_was_delegated`.
+**Tests.** Two cases of `testing/systemd`: `every_unit_restarts_under_a_running_job` and `no_cgroup_is_used_without_proof_that_it_was_delegated`.

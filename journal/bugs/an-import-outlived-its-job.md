@@ -22,4 +22,4 @@
 **Cost.** Every job pays for its imports and its model. That page has the figures.
 
 **Tests.** `test_a_job_gives_what_plain_python_gives` in `python/tests/test_functions.py`, with the modules of `modules.toml` beside it. `LAB_PYTHON` names an interpreter with the real libraries.
-Each find also has its script, in `field/` and `connectors/`.
+Each find also has its script in `field/` or `connectors/`, but for the kill of an idle import, as there are none now.

@@ -8,4 +8,4 @@
 
 **Fix.** The unit allows that call, and any other fails with `EPERM` in place of killing. `EPERM` alone would have hidden quotas from the node.
 
-**Tests.** `field/the-shipped-relay-unit-kills-its-node-at-every-start`. Every case of `testing/systemd` now runs through that unit, and `every_unit_restarts_under_a_running_job` restarts all four.
+**Tests.** Every case of `testing/systemd` now runs through that unit, and `every_unit_restarts_under_a_running_job` restarts all four.
