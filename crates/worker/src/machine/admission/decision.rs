@@ -80,7 +80,9 @@ impl<D: Disk> Worker<D> {
         if self.awaits_left_cancels(&decision, is_spared, case, request) {
             return Ok(Some(Decision::NotNow(Wait::Busy)));
         }
-        Ok(Some(if self.may_have_run_in_gap(request) {
+        // A cancel by key may have been accepted in the gap too.
+        let is_by_key = request.action == Action::CancelKey && self.predates_gap(request.epoch);
+        Ok(Some(if is_by_key || self.may_have_run_in_gap(request) {
             unrefused(decision, cancel)
         } else {
             decision
