@@ -411,6 +411,15 @@ impl<D: Disk> Journal<D> {
         Ok((self.last_seq() == next.1).then_some(next.1))
     }
 
+    /// Whether only the mirrors may have some blob. Returns whether that has taken a new policy.
+    pub fn set_has_sole_copies(&mut self, has: bool) -> Result<bool> {
+        let is_news = self.log.manifest().is_some_and(|it| it.has_sole_copies.is_some() != has);
+        if is_news {
+            self.amend(|manifest| manifest.has_sole_copies = has.then_some(true))?;
+        }
+        Ok(is_news)
+    }
+
     /// The mirrors that should hold results.
     pub fn mirrors(&self) -> impl Iterator<Item = &PublicKeys> {
         let members = self.log.manifest().into_iter().flat_map(|manifest| &manifest.members);

@@ -65,6 +65,9 @@ pub(crate) struct Manifest {
     /// Set for good once the log is on the mirrors of its hosts.
     #[n(28)]
     pub pins: Option<Pins>,
+    /// See [`Policy::has_sole_copies`].
+    #[n(29)]
+    pub has_sole_copies: Option<bool>,
     // Release 0.4.0 stored other fields as numbers 11 and 12.
 }
 
@@ -147,6 +150,7 @@ impl Manifest {
             first_seq,
             unsigned,
             knows_rows: Some(true),
+            has_sole_copies: self.has_sole_copies,
         })
     }
 

@@ -37,6 +37,10 @@ pub fn knows_rows<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<Opti
     Ok(verified(store, worker)?.and_then(|found| found.policy.knows_rows))
 }
 
+pub fn has_sole_copies<D: Disk>(store: &mut Store<D>, worker: Address) -> Result<bool, Error> {
+    Ok(verified(store, worker)?.is_some_and(|found| found.policy.has_sole_copies == Some(true)))
+}
+
 fn verified<D: Disk>(
     store: &mut Store<D>,
     worker: Address,

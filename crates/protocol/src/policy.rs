@@ -52,6 +52,9 @@ pub struct Policy {
     /// As on the worker's [card](crate::message::Card::knows_rows), which a client may have saved before an upgrade.
     #[n(7)]
     pub knows_rows: Option<bool>,
+    /// The worker's disk may lack some of its blobs, so a host can reclaim those only by a wipe.
+    #[n(8)]
+    pub has_sole_copies: Option<bool>,
 }
 
 /// A member, and its node unless the lab runs it.

@@ -65,7 +65,9 @@ pub enum Error {
          without --confirm, and look again"
     )]
     OtherPlan,
-    #[error("this mirror has nothing of {0} to delete, or has heard from it within --silent-for")]
+    #[error(
+        "this mirror has nothing of {0} to delete, or has heard from it within --silent-for, or may have its only copies, which takes --wipe"
+    )]
     NotVanished(sealrun_protocol::Address),
     #[error(
         "this mirror has seen that its store was copied or restored, so some of that counts only \

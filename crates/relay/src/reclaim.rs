@@ -78,7 +78,10 @@ fn print(plan: &Plan, wipes: bool) -> io::Result<()> {
     };
     let rest = match wipes {
         true => "A worker that returns after a wipe ends its queued jobs as interrupted.",
-        false => "Journals, small results and left jobs stay, unless you add --wipe.",
+        false => {
+            "Journals, small results and left jobs stay, unless you add --wipe. So does all the data of a \
+                  pool, and of a worker that lacks its own copy of any."
+        }
     };
     writeln!(io::stderr(), "{rest}\n{note}")
 }

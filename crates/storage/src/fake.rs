@@ -36,6 +36,7 @@ struct State {
     capacity: Option<u64>,
     quota: Option<u64>,
     shown_free: Option<u64>,
+    charged: u64,
     /// The sectors of each visible file that take no room.
     holes: BTreeMap<String, BTreeSet<usize>>,
     /// The sector of a file that cannot be read.
@@ -157,6 +158,11 @@ impl FakeDisk {
     /// It keeps its size, and shows at most this much free, as if others' files took the rest.
     pub fn crowd(&self, free: Option<u64>) {
         self.state().shown_free = free;
+    }
+
+    /// Files that are faked elsewhere take this much of it.
+    pub fn charge(&self, bytes: u64) {
+        self.state().charged = bytes;
     }
 
     /// Calls off the faults that have been arranged. A sync that has failed stays failed.
@@ -339,7 +345,7 @@ impl State {
     fn used(&self) -> u64 {
         let holes: usize = self.holes.values().map(BTreeSet::len).sum();
         let lengths: usize = self.visible.values().map(Vec::len).sum();
-        (lengths - holes * SECTOR_BYTES) as u64 + self.tree.used_bytes
+        (lengths - holes * SECTOR_BYTES) as u64 + self.tree.used_bytes + self.charged
     }
 
     fn free(&self) -> u64 {

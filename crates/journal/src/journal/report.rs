@@ -75,6 +75,13 @@ impl<D: Disk> Journal<D> {
         manifest.members.iter().chain(with_items).any(|it| self.mirrors.is_unwanted(it))
     }
 
+    /// Whether any member, or former one, is a mirror that the settings no longer name.
+    pub fn has_unwanted_mirrors(&self) -> bool {
+        let mut all =
+            self.log.manifest().into_iter().flat_map(|it| it.members.iter().chain(&it.former));
+        all.any(|it| self.mirrors.is_unwanted(it))
+    }
+
     /// What a move to the lab's own mirrors waits for. Work goes on meanwhile.
     pub fn delayed_move(&self) -> Option<String> {
         let what = "the jobs that were left on the relay's mirrors to be taken or to expire, before \

@@ -2,10 +2,11 @@
 //!
 //! Unless the host asks for a wipe, only the worker's blobs go. Without its log, a worker that returns
 //! could not rule out that a copy has run its queue. And left cancels must last as long as that queue.
+//! Even the blobs stay if the worker has said that it could not send them again, as a pool does.
 
 use super::Mirror;
 use crate::{
-    DAY, Error, registers,
+    DAY, Error, policy, registers,
     store::{Change, Record},
 };
 use minicbor::{Decode, Encode};
@@ -76,7 +77,12 @@ impl<D: Disk> Mirror<D> {
         let is_named = |it: &Tenant| order.workers.is_empty() || order.workers.contains(&it.worker);
         let silent = self.tenants().filter(|it| it.silent_for >= order.silent_for);
         let to_drop = |it| if order.wipes { Some(it) } else { self.without_journal(it) };
-        let tenants = Vec::from_iter(silent.filter(is_named).filter_map(to_drop));
+        let mut tenants = Vec::new();
+        for tenant in Vec::from_iter(silent.filter(is_named).filter_map(to_drop)) {
+            if order.wipes || !policy::has_sole_copies(&mut self.store, tenant.worker)? {
+                tenants.push(tenant);
+            }
+        }
         let facts = |it: &Tenant| {
             let last = self.store.worker(&it.worker).map(|worker| worker.last);
             (it.worker, last, it.blob_bytes, self.left.mark(it.worker))

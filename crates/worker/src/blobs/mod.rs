@@ -20,8 +20,8 @@ pub use operations::{Check, Operation, check_hashes};
 pub use output::{JobOutput, LARGE_BYTES, Opened, Survey, Trust, opened_blobs};
 pub use pick::{ALL_FILES, Extent, Listed, Pick};
 pub use segments::{
-    Chunks, JobFiles, JobSegments, Look, Place, Plan, RealFiles, SegmentOp, Worked, remove_tables,
-    saved_tables,
+    Chunks, JobFiles, JobSegments, Look, Place, Plan, RealFiles, Rest, SegmentOp, Worked,
+    remove_tables, saved_tables,
 };
 pub use shelf::Shelf;
 pub use store::{BlobStore, BlobStoreConfig};
@@ -34,12 +34,41 @@ use sealrun_transfer::pieces::Pieces;
 /// What a job needs a blob for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Purpose {
-    Inputs(JobId),
+    /// The number tells each run of an upload from the earlier ones. It is 0 for an accepted job.
+    Inputs(JobId, u32),
     Result(JobId),
     /// Segments, about which the mirrors are asked afresh. The number tells one call from the next.
     Tree(JobId, u32),
     /// A result whose outcome is signed. Nothing waits for it, so it gets no answer.
     Retained,
+}
+
+/// Room on this disk for copies, which is free and promised to nobody.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// As it was measured.
+    pub bytes: u64,
+    /// What must stay free, for a writer that measures again as blocks come back.
+    pub keep_free: u64,
+}
+
+/// The bytes that this disk lacks of the blobs that it keeps, and that may come back from the mirrors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Returning {
+    /// Of those that have an allowance.
+    pub admitted: u64,
+    /// Of jobs' inputs that have none, and of blobs about which the disk is still being asked.
+    pub needed: u64,
+    /// Of results that have none.
+    pub further: u64,
+    /// The smallest allowance that would be of use, if any would.
+    pub least: Option<u64>,
+    /// How many [`Call::Allow`]s this reckons with.
+    pub allowances: u64,
+}
+
+impl Allowance {
+    pub const UNLIMITED: Self = Self { bytes: u64::MAX, keep_free: 0 };
 }
 
 /// How a segment of an unfinished job fares on the mirrors.
@@ -72,9 +101,8 @@ pub enum BlobEvent {
     UnpackLater(JobId, String),
     /// A job's inputs take this many bytes as files, which is more than it has. None was written.
     Outgrown(JobId, u64),
-    /// How many bytes of the blobs that this disk keeps are still to come back from the mirrors. It
-    /// follows the sweep, and each change.
-    Returning(u64),
+    /// It follows the sweep, each result that is retained, and each change.
+    Returning(Returning),
     /// These pieces of a copy, which the job asked for, are on the disk. If it asked for none, these are all.
     Borrowed(JobId, BlobId, Pieces),
     /// What a job takes of its source with this index.
@@ -96,7 +124,7 @@ pub enum BlobEvent {
     /// How many blobs are not known to be both on this disk and on a quorum of these members.
     /// It is sent when that changes.
     Short(Vec<Address>, usize),
-    /// Since this was asked for, a quorum has reported each blob that this disk could supply.
+    /// Since this was asked for, a quorum has reported each blob of which anybody has a piece.
     Recounted(u64),
     /// A recount has begun, or its reading has got further. These members have finished theirs.
     Reread(Vec<Address>),

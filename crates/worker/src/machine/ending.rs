@@ -69,7 +69,7 @@ impl<D: Disk> Worker<D> {
         self.outflows.resuming.handle_blob_event(&event);
         let stage = |job| self.scheduler.get(job).map(Active::stage);
         let has_exited = |job| matches!(stage(job), Some(Stage::Exited(_)));
-        let is_uploading = |job| self.uploads.get(job).is_some();
+        let is_uploading = |job, run| self.uploads.is_last_run(job, run);
         match &event {
             BlobEvent::Kept(Purpose::Result(job)) if has_exited(job) => self.blob_kept(*job),
             BlobEvent::Lost(Purpose::Result(job)) if has_exited(job) => self.blob_lost(*job),
@@ -85,10 +85,10 @@ impl<D: Disk> Worker<D> {
                 self.blob_missing(*job);
                 Ok(())
             }
-            &BlobEvent::Kept(Purpose::Inputs(job)) if is_uploading(job) => {
+            &BlobEvent::Kept(Purpose::Inputs(job, run)) if is_uploading(job, run) => {
                 self.upload_ended(job, Inputs::Stored)
             }
-            &BlobEvent::Lost(Purpose::Inputs(job)) if is_uploading(job) => {
+            &BlobEvent::Lost(Purpose::Inputs(job, run)) if is_uploading(job, run) => {
                 self.upload_ended(job, Inputs::Bad)
             }
             BlobEvent::Holders(job, holders) if has_exited(job) => {
@@ -119,8 +119,8 @@ impl<D: Disk> Worker<D> {
                 _ => Ok(()),
             },
             &BlobEvent::Outgrown(job, bytes) => self.handle_outgrown(job, bytes),
-            &BlobEvent::Returning(bytes) => {
-                self.space.returning = bytes;
+            &BlobEvent::Returning(returning) => {
+                self.space.copies.handle_returning(returning);
                 Ok(())
             }
             BlobEvent::Borrowed(job, copy, pieces) => {

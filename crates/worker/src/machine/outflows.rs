@@ -88,6 +88,12 @@ impl Outflows {
         })
     }
 
+    /// The most that is being written of signed results' copies, which have no promise any longer.
+    fn bytes_from_folders(&self) -> u64 {
+        let closing = self.all.values().filter(|it| it.is_closing());
+        closing.map(Outflow::bytes_under_way).sum::<u64>() + self.resuming.bytes_under_way()
+    }
+
     pub fn is_closing(&self) -> bool {
         self.all.values().any(Outflow::is_closing)
     }
@@ -149,6 +155,8 @@ impl<D: Disk> Worker<D> {
                 .filter(|(_, it)| it.poll_timeout().is_some_and(|at| at <= now))
                 .map(|it| it.0),
         );
+        // What has been written since the last time is no longer owed.
+        self.count_copies(self.outflows.bytes_from_folders());
         while let Some(job) = self.outflows.due.pop_first() {
             let facts = self.facts_for(job);
             let flows = self.outflows.all.get_mut(&job).map(|it| it.advance(facts));
@@ -159,8 +167,13 @@ impl<D: Disk> Worker<D> {
             }
         }
         let (has_two_holders, retained) = (self.has_two_holders(), &self.state.blobs);
+        let mut resuming = std::mem::take(&mut self.outflows.resuming);
+        let is_retained = |job| retained.contains_key(&job);
         let orders =
-            self.outflows.resuming.advance(now, has_two_holders, |job| retained.contains_key(&job));
+            resuming.advance(now, has_two_holders, is_retained, || self.allowance(Room::default()));
+        self.outflows.resuming = resuming;
+        self.allow_copies(self.outflows.bytes_from_folders());
+        self.declare_sole_copies(self.outflows.all.values().any(Outflow::has_tree))?;
         self.effects.extend(orders.now);
         orders.after_commit.into_iter().for_each(|it| self.after_commit(Step::Effect(it)));
         let first =
@@ -188,6 +201,7 @@ impl<D: Disk> Worker<D> {
         Facts {
             now: self.now.tick,
             spare_disk: spare.disk.saturating_sub(others.under_way),
+            allowance: self.allowance(Room::on_disk(own)),
             other_copies: others.copies,
             // One segment of the largest results is more than the share.
             lendable: match others.borrowed[1] {

@@ -164,7 +164,7 @@ impl<D: Disk> Worker<D> {
         // Unless its start says what it was promised.
         let need = self.space.need(self.scheduler[&job].task(), &self.config.tasks);
         self.scheduler.job_mut(job).promise = need.ample;
-        let keep_inputs = inputs.map(|blobs| Effect::Keep(Purpose::Inputs(job), blobs));
+        let keep_inputs = inputs.map(|blobs| Effect::Keep(Purpose::Inputs(job, 0), blobs));
         let note = match known.phase {
             Phase::Accepted if same_epoch || Some(epoch) == self.journal.follows() => {
                 self.scheduler.job_mut(job).spans_gap = None;

@@ -145,6 +145,10 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn advance_uploads(&mut self) -> Result {
         self.schedule_uploads();
+        // Nothing carries an idle input to the new members, so the old ones would keep it for them.
+        if self.uploads.cache.has_idle() && self.journal.has_unwanted_mirrors() {
+            self.uploads.evict_unwanted();
+        }
         let Changes { unpinned, evicted } = self.uploads.cache.poll();
         self.effects.extend(unpinned.into_iter().map(Call::Park).map(Effect::Blobs));
         // The disk's room is freed at once, since no commit may be had while a task needs it.

@@ -211,6 +211,7 @@ impl<D: Disk> Worker<D> {
     /// Nothing announces that room has come back.
     pub(super) fn recheck_room(&mut self) {
         self.recheck_applied();
+        self.space.copies.recheck();
         let is_short =
             [Storage::Disk, Storage::Mirrors].iter().any(|&it| self.space.is_short_on(it));
         // A pool that has restarted cannot tell how much room its broken uploads hold.

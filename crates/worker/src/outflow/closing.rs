@@ -1,6 +1,7 @@
 //! Once the outcome is committed, the folder turns into the copies that this disk lacks.
 //!
-//! Whatever a fault leaves, two holders repair. Beside one, and after a crash, the folder stays and is tried again.
+//! That stops at the first write which its allowance does not cover, since a hole may free nothing.
+//! Whatever is left, two holders repair. Beside one, and after a crash, the folder stays and is tried again.
 
 use super::{Facts, Local, Outflow, Stage};
 use crate::blobs::SegmentOp;
@@ -31,7 +32,7 @@ impl Outflow {
         if !sealed.is_empty() {
             self.begin(SegmentOp::Release(sealed));
         } else if may_release || self.parts[next].room() <= facts.spare_disk {
-            self.flows.push(self.parts[next].refill());
+            self.flows.push(self.parts[next].refill(facts.allowance, may_release));
         }
     }
 }

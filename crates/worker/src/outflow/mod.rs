@@ -22,7 +22,7 @@ mod storing;
 #[cfg(test)]
 mod tests;
 
-use crate::blobs::{Call, Copies, Look, ReadWhole, SegmentOp, Worked};
+use crate::blobs::{Allowance, Call, Copies, Look, ReadWhole, SegmentOp, Worked};
 use part::{Local, Part};
 use sealrun_protocol::{
     BlobId, Hash, JobId, Rng,
@@ -138,6 +138,8 @@ pub struct Facts {
     pub now: Duration,
     /// Free, and not owed to anybody. What a running task is still to write is owed to it.
     pub spare_disk: u64,
+    /// For this disk's copies of the segments that are on the mirrors already.
+    pub allowance: Allowance,
     /// What other finished results have sealed beside their files, or are bound to.
     pub other_copies: u64,
     /// What they leave of the room that is kept for sealing on a tight disk.
@@ -319,6 +321,10 @@ impl Outflow {
     /// Whether this process has sealed each segment, and evicted none.
     pub fn is_all_here(&self) -> bool {
         self.unspent().all(|part| part.local == Local::Sealed && part.is_here)
+    }
+
+    pub fn has_tree(&self) -> bool {
+        self.content.is_some()
     }
 
     pub fn is_verified(&self) -> bool {

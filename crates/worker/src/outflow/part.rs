@@ -1,7 +1,7 @@
 //! What is known of one segment.
 
 use super::Flow;
-use crate::blobs::SegmentOp;
+use crate::blobs::{Allowance, SegmentOp};
 use sealrun_protocol::{BlobId, blob::Shape, tree::Segment};
 use sealrun_transfer::{piece_file::SLOT_BYTES, segment::Table};
 use std::sync::Arc;
@@ -105,9 +105,10 @@ impl Part {
         Flow::Work(SegmentOp::Seal(self.table.clone().expect("it was planned")))
     }
 
-    pub fn refill(&mut self) -> Flow {
+    pub fn refill(&mut self, allowance: Allowance, may_release: bool) -> Flow {
         self.local = Local::Refilling;
-        Flow::Work(SegmentOp::Refill(self.table.clone().expect("it was planned")))
+        let table = self.table.clone().expect("it was planned");
+        Flow::Work(SegmentOp::Refill { table, allowance, may_release })
     }
 
     pub fn evict(&mut self) -> Flow {

@@ -206,7 +206,10 @@ impl Outflow {
         } else {
             let busy = self.parts.iter().filter(|part| part.is_working()).count();
             let due = self.parts.iter_mut().filter(|part| is_due(part));
-            self.flows.extend(due.take(SEALS_AT_ONCE.saturating_sub(busy)).map(Part::refill));
+            self.flows.extend(
+                due.take(SEALS_AT_ONCE.saturating_sub(busy))
+                    .map(|it| it.refill(facts.allowance, false)),
+            );
         }
         !self.parts.iter().any(Part::is_working) && !self.lacks_a_segment()
     }

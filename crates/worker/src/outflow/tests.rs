@@ -6,6 +6,7 @@ use sealrun_protocol::{Identity, Secret};
 const FACTS: Facts = Facts {
     now: Duration::ZERO,
     spare_disk: 1 << 40,
+    allowance: Allowance::UNLIMITED,
     other_copies: 0,
     lendable: u64::MAX,
     spare_on_mirrors: 1 << 40,
@@ -105,7 +106,7 @@ fn beside_one_holder_a_tree_whose_copies_made_way_rests_on_its_folder() {
         let facts = Facts { spare_disk, has_two_holders, ..FACTS };
         let rests = (0..3).find_map(|_| match outflow.advance(facts).pop()? {
             Flow::Closed { rests_on_folder, .. } => Some(rests_on_folder),
-            Flow::Work(SegmentOp::Refill(table)) => {
+            Flow::Work(SegmentOp::Refill { table, .. }) => {
                 let full = Err(io::ErrorKind::StorageFull.into());
                 outflow.handle_worked(Worked::Sealed(table.segment, full), facts.now);
                 None

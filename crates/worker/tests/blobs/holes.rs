@@ -5,7 +5,10 @@ use sealrun_protocol::{Identity, Secret, job::Payload, tree::Tree};
 use sealrun_storage::folder::RealFolder;
 use sealrun_transfer::segment::{Sealer, Table};
 use sealrun_worker::{
-    blobs::{JobOutput, JobSegments, RealFiles, SegmentOp, Shelf, Worked, is_hollow, save_stored},
+    blobs::{
+        Allowance, JobOutput, JobSegments, RealFiles, Rest, SegmentOp, Shelf, Worked, is_hollow,
+        save_stored,
+    },
     machine::OutputDisk,
 };
 use std::{
@@ -101,7 +104,8 @@ fn a_restart_seals_the_rest_and_the_list_of_files_with_no_mirror() {
     fs::remove_file(killed.path(&format!("store/{JOB}.tables"))).unwrap();
     let (shelf, segments, mut files) = killed.restart();
     killed.tree.blobs().for_each(|blob| _ = shelf.to_seal(blob.id, 0));
-    let resumed = segments.perform(SegmentOp::Resume(killed.tree.segments.clone()), &mut files);
+    let rest = Rest { segments: killed.tree.segments.clone(), allowance: Allowance::UNLIMITED };
+    let resumed = segments.perform(SegmentOp::Resume(rest), &mut files);
     assert!(matches!(resumed, Worked::Resumed(Ok(true))), "{resumed:?}");
     let payload = Payload::Tree(killed.tree.clone().into());
     assert!(save_stored(&killed.path("store"), &payload, &killed.path("got")).unwrap());

@@ -37,7 +37,7 @@ fn spool(world: &World, len: usize, key: u8) -> Blob {
 
 /// It goes on until the task is dropped.
 async fn upload(world: &mut World, blob: &Blob) -> Task {
-    world.store.call(Call::Expect(JOB, user().address(), vec![blob.clone()]));
+    world.store.call(Call::Expect(INPUTS, user().address(), vec![blob.clone()]));
     assert_eq!(world.event().await, Lacking(JOB, vec![0]));
     let (link, worker) = (world.net.connect(None), world.worker.address());
     let mut sessions = Sessions::new(user(), sealrun_protocol::Rng::system());

@@ -12,7 +12,7 @@ use sealrun_protocol::{
 use sealrun_storage::on_thread;
 use sealrun_transfer::reading::Package;
 use sealrun_worker::{
-    blobs::{BlobEvent, BlobStore, Call, JobOutput, Purpose, Survey, Trust},
+    blobs::{Allowance, BlobEvent, BlobStore, Call, Event, JobOutput, Purpose, Survey, Trust},
     machine::OutputDisk,
 };
 use std::{
@@ -27,7 +27,7 @@ use tokio::{sync::mpsc, task::JoinHandle};
 
 pub const MIB: usize = 1 << 20;
 pub const JOB: JobId = JobId([1; 32]);
-pub const INPUTS: Purpose = Purpose::Inputs(JOB);
+pub const INPUTS: Purpose = Purpose::Inputs(JOB, 1);
 pub const RESULT: Purpose = Purpose::Result(JOB);
 
 pub struct World {
@@ -324,7 +324,16 @@ fn start_store(
         BlobEvent::Copying | BlobEvent::Copied(..) | BlobEvent::Damaged(_) => {}
         event => drop(sender.send(event)),
     };
-    (BlobStore::with_link(dir.join("store"), worker.clone(), connect, on_event).unwrap(), events)
+    let store = BlobStore::with_link(dir.join("store"), worker.clone(), connect, on_event).unwrap();
+    // Stands in for a worker that always has room.
+    let shelf = store.shelf().clone();
+    tokio::spawn(async move {
+        loop {
+            shelf.tell(Event::Call(Call::Allow(Allowance::UNLIMITED)));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+    (store, events)
 }
 
 pub fn package(blob: &Blob) -> Arc<Package> {

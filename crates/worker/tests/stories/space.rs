@@ -38,11 +38,27 @@ fn with_inputs(bench: &mut Bench, id: u8, megabytes: u64) -> Signed {
 /// Whether the blob store's last order about this upload was to run it, and for which job.
 fn running_upload(bench: &Bench, id: u8) -> Option<JobId> {
     let last = bench.effects.iter().rev().find_map(|effect| match effect {
-        Effect::Blobs(Call::Expect(job, _, blobs)) if blobs[0].id == blob(id) => Some(Some(*job)),
+        Effect::Blobs(Call::Expect(Purpose::Inputs(job, _), _, blobs))
+            if blobs[0].id == blob(id) =>
+        {
+            Some(Some(*job))
+        }
         Effect::Blobs(Call::Park(it) | Call::Evict(it)) if *it == blob(id) => Some(None),
         _ => None,
     });
     last.flatten()
+}
+
+fn last_run(bench: &Bench, job: JobId) -> Purpose {
+    let last = bench.effects.iter().rev().find_map(|effect| match *effect {
+        Effect::Blobs(Call::Expect(run @ Purpose::Inputs(id, _), ..)) if id == job => Some(run),
+        _ => None,
+    });
+    last.expect("it has run")
+}
+
+fn answer_upload(bench: &mut Bench, job: JobId, answer: fn(Purpose) -> BlobEvent) {
+    tell(bench, answer(last_run(bench, job)));
 }
 
 fn is_forgotten(bench: &Bench, id: u8) -> bool {
@@ -152,11 +168,28 @@ fn a_paused_upload_is_not_accepted_on_an_earlier_word() {
     let run = bench.keyed("sequence", "FC1");
     let run = bench.submit(OWNER, &run);
     assert_eq!(running_upload(&bench, 1), None);
-    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    answer_upload(&mut bench, job, BlobEvent::Kept);
     assert_eq!(bench.verdict(job), None);
     bench.finish(run);
     assert_eq!(running_upload(&bench, 1), Some(job));
-    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    answer_upload(&mut bench, job, BlobEvent::Kept);
+    assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
+}
+
+/// The blob store's word is late, and what it was about has been evicted meanwhile.
+#[test]
+fn a_resumed_upload_is_not_accepted_on_the_word_of_its_earlier_run() {
+    let mut bench = with_disk(1000, "");
+    let request = with_inputs(&mut bench, 1, 300);
+    let job = bench.submit(OWNER, &request);
+    let earlier = last_run(&bench, job);
+    let run = bench.keyed("sequence", "FC1");
+    let run = bench.submit(OWNER, &run);
+    bench.finish(run);
+    assert_eq!(running_upload(&bench, 1), Some(job));
+    tell(&mut bench, BlobEvent::Kept(earlier));
+    assert_eq!(bench.verdict(job), None);
+    answer_upload(&mut bench, job, BlobEvent::Kept);
     assert_eq!(bench.verdict(job), Some(Verdict::Accepted));
 }
 
@@ -195,7 +228,7 @@ fn false_inputs_leave_the_mirrors_after_a_commit() {
     let request = with_inputs(&mut bench, 1, 10);
     let job = bench.submit(OWNER, &request);
     bench.relay_swallows = true;
-    tell(&mut bench, BlobEvent::Lost(Purpose::Inputs(job)));
+    answer_upload(&mut bench, job, BlobEvent::Lost);
     assert!(!is_dropped(&bench));
     bench.relay_swallows = false;
     bench.pass(Duration::from_secs(30));
@@ -258,7 +291,7 @@ fn uploaded_bytes_outlive_their_request() {
 
     let again = with_inputs(&mut bench, 1, 100);
     let again = bench.submit(OWNER, &again);
-    let inputs = Purpose::Inputs(running_upload(&bench, 1).unwrap());
+    let inputs = last_run(&bench, running_upload(&bench, 1).unwrap());
     bench.worker.handle_blob_event(BlobEvent::Kept(inputs), bench.now).unwrap();
     bench.pass(Duration::from_secs(1));
     assert_eq!(bench.verdict(again), Some(Verdict::Accepted));
@@ -269,7 +302,7 @@ fn a_passing_fault_while_unpacking_spends_nothing_and_hinders_no_cancel() {
     let mut bench = with_disk(1000, "");
     let request = with_inputs(&mut bench, 1, 10);
     let job = bench.submit(OWNER, &request);
-    let inputs = Purpose::Inputs(running_upload(&bench, 1).unwrap());
+    let inputs = last_run(&bench, running_upload(&bench, 1).unwrap());
     bench.worker.handle_blob_event(BlobEvent::Kept(inputs), bench.now).unwrap();
     let fail = |bench: &mut Bench| {
         bench.pass(Duration::from_secs(2));
@@ -375,12 +408,12 @@ fn no_job_starts_into_room_that_returning_blobs_need() {
     let job = bench.start(OWNER, "big");
     let request = with_inputs(&mut bench, 1, 500);
     let other = bench.submit(OWNER, &request);
-    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(other)));
+    answer_upload(&mut bench, other, BlobEvent::Kept);
     leave_free(&bench, 1000);
     bench.restart();
     bench.command(sealrun_worker::Command::Resume { pause: None, task: None });
     assert!(reason(&mut bench, ClientMessage::Watch(job, true)).contains("come back"));
-    tell(&mut bench, BlobEvent::Returning(0));
+    tell(&mut bench, BlobEvent::Returning(Default::default()));
     assert_eq!(bench.running, [job]);
 }
 
@@ -407,7 +440,7 @@ fn a_job_whose_inputs_hold_the_mirrors_room_runs_while_a_result_waits() {
     .inputs;
     let request = bench.request(OWNER, "call", |request| request.inputs = inputs);
     let job = bench.submit(OWNER, &request);
-    tell(&mut bench, BlobEvent::Kept(Purpose::Inputs(job)));
+    answer_upload(&mut bench, job, BlobEvent::Kept);
     tell(&mut bench, BlobEvent::Full(true));
     bench.command(sealrun_worker::Command::Resume { pause: None, task: None });
     tell(&mut bench, BlobEvent::Unpacked { job, result: Ok(()) });

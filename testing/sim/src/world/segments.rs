@@ -10,6 +10,7 @@ use sealrun_protocol::{
     blob::Shape,
     limits::{CHUNK_BYTES, PIECE_BYTES},
 };
+use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{
     pieces::Piece,
     segment::{Encrypted, Sealed, Sealer, Table},
@@ -24,7 +25,7 @@ use std::{
     io::{self, ErrorKind},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -48,6 +49,8 @@ pub(super) struct FakeFiles {
     pub folder: Mutex<(Vec<Hash>, bool)>,
     pub is_hollow: AtomicBool,
     pub fails: bool,
+    /// If a hole frees room: the disk, and what all tasks' files take of it.
+    pub charge: Option<(FakeDisk, AtomicU64)>,
 }
 
 /// Of an output with this many bytes.
@@ -57,6 +60,10 @@ pub fn manifest(len: u64) -> Manifest {
 }
 
 impl Live {
+    pub(super) fn bytes(&self) -> u64 {
+        self.chunks.len() as u64 * CHUNK
+    }
+
     /// Once the task has exited, its file has the `last` chunks.
     pub(super) fn follow(&mut self, running: Option<Self>, last: &[Hash]) {
         *self = running.unwrap_or_else(|| Self { chunks: last.to_vec(), ..*self });
@@ -137,6 +144,7 @@ impl JobFiles for FakeFiles {
             folder: Mutex::default(),
             is_hollow: false.into(),
             fails: false,
+            charge: None,
         })
     }
 
@@ -184,7 +192,13 @@ impl JobFiles for FakeFiles {
         self.is_hollow.store(true, SeqCst);
         let chunks = &mut self.folder.lock().expect("no panic").0;
         for place in places {
-            chunks.get_mut(self.number(&place)).into_iter().for_each(|it| *it = HOLE);
+            let Some(chunk) = chunks.get_mut(self.number(&place)) else { continue };
+            if std::mem::replace(chunk, HOLE) != HOLE
+                && let Some((disk, bytes)) = &self.charge
+            {
+                let freed = u64::from(place.len());
+                disk.charge(bytes.fetch_sub(freed, SeqCst) - freed);
+            }
         }
         Ok(())
     }
@@ -274,7 +288,7 @@ impl World {
         let (shelf, sealer) = (process.store.shelf.clone(), process.worker.sealer(job));
         let new = || (JobSegments::new(shelf, job, sealer), Arc::default());
         let (segments, live) = process.store.segments.entry(job).or_insert_with(new);
-        let is_refill = matches!(op, SegmentOp::Refill(_));
+        let is_refill = matches!(op, SegmentOp::Refill { .. });
         let worked = match self.files.as_ref().filter(|it| it.plans.contains_key(&job)) {
             Some(real) => {
                 let process = self.machines[Who::Copy(copy).index()].process;

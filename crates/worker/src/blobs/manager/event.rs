@@ -1,7 +1,7 @@
 //! What the manager is told, and what it asks for.
 
 use super::Borrow;
-use crate::blobs::{BlobEvent, Operation, Pick, Purpose};
+use crate::blobs::{Allowance, BlobEvent, Operation, Pick, Purpose};
 use sealrun_archive::Error;
 use sealrun_protocol::{
     Address, BlobId, JobId, PublicKeys,
@@ -37,7 +37,7 @@ pub enum Call {
     Keep(Purpose, Vec<Blob>),
     /// The same, for blobs that this user has yet to store on the mirrors, or has left in their tray
     /// there. Harmless to repeat. Answer, meanwhile: `Lacking`.
-    Expect(JobId, Address, Vec<Blob>),
+    Expect(Purpose, Address, Vec<Blob>),
     /// This segment is about to be sealed. It goes to the holders of the job's others.
     Join(JobId, BlobId),
     /// Keeps a segment of an unfinished job on a quorum, whether or not this disk has it. One that
@@ -49,6 +49,8 @@ pub enum Call {
     },
     /// Pulls what this disk lacks of a segment. Its tree is not `Kept` before that.
     Complete(BlobId),
+    /// Room for the blobs that this disk lacks. Answer: `Returning`.
+    Allow(Allowance),
     /// These are the blobs of the result that waits for room on the mirrors, if any. Answer: `GiveWay`.
     QueueForRoom(Vec<Blob>),
     /// From the mirrors if need be. Answer: `Unpacked`, `UnpackLater` or `Outgrown`.
@@ -157,6 +159,10 @@ impl Call {
             LinkEvent::Mirrors(nodes) => Some(Self::SetNodes(nodes.clone())),
             _ => None,
         }
+    }
+
+    pub(super) fn keeps_blobs(&self) -> bool {
+        matches!(self, Self::Keep(..) | Self::Expect(..) | Self::Unpack(_))
     }
 
     /// The blobs whose files it needs.

@@ -37,7 +37,7 @@ impl Manager {
             let entry = self.entries.get_mut(id).expect("it was adopted");
             entry.waiting.retain(|&other| other != purpose);
             entry.waiting.push(purpose);
-            entry.feeds_job |= matches!(purpose, Purpose::Inputs(_));
+            entry.feeds_job |= matches!(purpose, Purpose::Inputs(..));
             entry.is_new_result |= matches!(purpose, Purpose::Result(_)) && entry.is_one_blob();
         }
         let short = all.iter().copied().collect();

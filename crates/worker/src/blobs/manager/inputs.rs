@@ -2,7 +2,7 @@
 
 use super::{BlobEvent, Manager, Operation, Output, Purpose};
 use bytes::Bytes;
-use sealrun_protocol::{Address, BlobId, JobId, job::Blob};
+use sealrun_protocol::{Address, BlobId, job::Blob};
 use sealrun_transfer::download::Arrival;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -27,8 +27,8 @@ pub struct Intake {
     supplies: BTreeMap<BlobId, Supply>,
     /// Those that wait for their turn to be pulled.
     queues: BTreeMap<Lane, VecDeque<BlobId>>,
-    /// The jobs that are owed a [`BlobEvent::Lacking`].
-    unanswered: BTreeSet<JobId>,
+    /// The uploads that are owed a [`BlobEvent::Lacking`].
+    unanswered: BTreeSet<Purpose>,
 }
 
 /// One user's large blobs, or their small ones. No lane waits for another.
@@ -66,14 +66,14 @@ impl Intake {
 }
 
 impl Manager {
-    pub(super) fn expect(&mut self, job: JobId, user: Address, blobs: Vec<Blob>) {
+    pub(super) fn expect(&mut self, upload: Purpose, user: Address, blobs: Vec<Blob>) {
         let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
-        self.intake.unanswered.insert(job);
-        if self.groups.contains_key(&Purpose::Inputs(job)) {
+        self.intake.unanswered.insert(upload);
+        if self.groups.contains_key(&upload) {
             let open = ids.into_iter().filter(|id| self.intake.supplies.contains_key(id));
             return open.take(SURVEYED).for_each(|id| self.replicator.survey(id, self.now));
         }
-        self.keep(Purpose::Inputs(job), blobs, Some(user));
+        self.keep(upload, blobs, Some(user));
     }
 
     /// Asks the user for what this disk lacks, and verifies what it seems to have.
@@ -108,8 +108,8 @@ impl Manager {
         let lacking = self.entries.get(&id).filter(|it| !it.upload && !it.is_whole());
         let mut waiting = lacking.into_iter().flat_map(|entry| &entry.waiting);
         let found = waiting.find_map(|it| Some((*it, self.groups.get(it)?.supplier?)));
-        if let Some((Purpose::Inputs(job), user)) = found {
-            self.intake.unanswered.insert(job);
+        if let Some((upload, user)) = found {
+            self.intake.unanswered.insert(upload);
             self.ask_of(id, user);
         }
     }
@@ -179,7 +179,7 @@ impl Manager {
         // The mirrors must hear who the supplier is before that user's pieces reach them.
         if self.was_up {
             let mut unanswered = mem::take(&mut self.intake.unanswered);
-            unanswered.retain(|&job| !self.say_lacking(job));
+            unanswered.retain(|&upload| !self.say_lacking(upload));
             self.intake.unanswered = unanswered;
         }
     }
@@ -190,8 +190,10 @@ impl Manager {
     }
 
     /// Returns false while the disk is being asked, or the user's pieces would overtake the order.
-    fn say_lacking(&mut self, job: JobId) -> bool {
-        let Some(group) = self.groups.get(&Purpose::Inputs(job)) else { return true };
+    fn say_lacking(&mut self, upload: Purpose) -> bool {
+        let (Purpose::Inputs(job, _), Some(group)) = (upload, self.groups.get(&upload)) else {
+            return true;
+        };
         let is_early = |&id| !self.entries[&id].is_known() || self.replicator.may_be_unheard(id);
         if group.all.iter().rev().any(is_early) {
             return false;

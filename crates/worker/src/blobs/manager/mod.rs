@@ -13,6 +13,7 @@ mod offers;
 mod passing;
 mod progress;
 mod results;
+mod returning;
 mod segments;
 mod unpacks;
 mod upkeep;
@@ -78,7 +79,7 @@ pub struct Manager {
     refused: BTreeSet<BlobId>,
     /// The bytes that this disk lacks of each blob that it should have, and that may come back.
     returning: BTreeMap<BlobId, u64>,
-    said_returning: Option<u64>,
+    admissions: returning::Admissions,
     said_full: bool,
     said_give_way: bool,
     said_copying_at: Duration,
@@ -171,7 +172,7 @@ impl Manager {
             recounting: None,
             refused: BTreeSet::new(),
             returning: BTreeMap::new(),
-            said_returning: None,
+            admissions: Default::default(),
             said_full: false,
             said_give_way: false,
             said_copying_at: now,
@@ -275,11 +276,13 @@ impl Manager {
             Call::Doubt(mirror) => self.handle_restart(mirror),
             Call::SetNodes(nodes) => self.replicator.set_nodes(&nodes),
             Call::Keep(Purpose::Retained, blobs) => {
+                self.admissions.said = None;
                 blobs.iter().for_each(|blob| self.end_segment(blob.id));
                 blobs.into_iter().for_each(|blob| _ = self.adopt(blob, false))
             }
             Call::Keep(purpose, blobs) => self.keep(purpose, blobs, None),
-            Call::Expect(job, user, blobs) => self.expect(job, user, blobs),
+            Call::Expect(purpose, user, blobs) => self.expect(purpose, user, blobs),
+            Call::Allow(allowance) => self.admit(allowance),
             Call::Join(job, id) => self.replicator.families.join(id, job),
             Call::KeepSegment { job, blob, is_early } => self.keep_segment(job, blob, is_early),
             Call::Complete(id) => self.complete_segment(id),
@@ -323,7 +326,13 @@ impl Manager {
                 self.outputs.push_back(Output::Disk(Operation::List));
             }
             Call::FindStrays => self.upkeep.list_soon(),
-            Call::DropStrays(ids) => self.replicator.drop_strays(ids, self.now),
+            Call::DropStrays(mut ids) => {
+                // A call that waits for a file's removal may be about to keep any of its blobs again.
+                let deferred = self.removing.values().flatten().filter(|it| it.keeps_blobs());
+                let wanted = BTreeSet::from_iter(deferred.flat_map(Call::blobs));
+                ids.retain(|id| !wanted.contains(id));
+                self.replicator.drop_strays(ids, self.now)
+            }
         }
     }
 
@@ -423,6 +432,7 @@ impl Manager {
     /// Another copy of the worker may have accepted a job with these inputs, which only a commit rules out.
     fn park(&mut self, id: BlobId) {
         self.end_passing(id);
+        self.passing.iter_mut().for_each(|it| _ = it.carried.remove(&id));
         self.settle(id);
         self.stop_filling(id);
         self.returning.remove(&id);

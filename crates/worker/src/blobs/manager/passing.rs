@@ -1,6 +1,7 @@
 //! A pool's inputs, which go from their user to its mirrors, and from those to its members.
 //!
-//! This disk gets none of them, and a lost copy is made again by the mirrors. A pool that has only
+//! This disk gets only those that a member cannot fetch from another mirror, as when the lab's own
+//! take over from the relay's. Otherwise a lost copy is made again by the mirrors. A pool that has only
 //! one mirror keeps a copy as any worker does, or one lost disk would take confirmed inputs with it.
 
 use super::{BlobEvent, Manager};
@@ -13,11 +14,17 @@ pub struct Passing {
     /// What the mirrors had of each blob that was short of copies at the last review.
     copied: BTreeMap<BlobId, usize>,
     said_gone: BTreeSet<BlobId>,
+    /// These come through this disk while they are short of copies.
+    pub carried: BTreeSet<BlobId>,
 }
 
 impl Manager {
     pub(super) fn is_passing(&self, id: BlobId) -> bool {
-        self.passing.is_some()
+        let is_carried = |it: &Passing| {
+            let status = it.carried.contains(&id).then(|| self.replicator.status(id));
+            status.is_some_and(|it| it.recoverable && !it.kept)
+        };
+        self.passing.as_ref().is_some_and(|it| !is_carried(it))
             && self.members.len() != 1
             && !self.is_offered(id)
             && self.entries.get(&id).is_some_and(|it| !it.is_whole() && !it.parked)
@@ -62,14 +69,19 @@ impl Manager {
         };
         let short = self.replicator.short().iter().copied().filter(|&id| self.is_passing(id));
         let copied = BTreeMap::from_iter(short.map(|id| (id, self.replicator.copied_pieces(id))));
+        let mut carried = Vec::new();
         for (&id, pieces) in &copied {
             if before.get(&id) >= Some(pieces) && self.replicator.status(id).recoverable {
+                carried.extend(self.replicator.needs_sending(id).then_some(id));
                 self.finish_passing_upload(id);
                 self.replicator.retry_fetches();
                 self.replicator.survey(id, self.now);
             }
         }
-        self.passing.as_mut().expect("it is a pool").copied = copied;
+        let passing = self.passing.as_mut().expect("it is a pool");
+        passing.copied = copied;
+        passing.carried.extend(&carried);
+        carried.into_iter().for_each(|id| self.go_on(id));
     }
 
     /// Nothing waits for the blob any longer.

@@ -66,6 +66,10 @@ impl Manager {
         } else if status.recoverable {
             self.returning.insert(id, entry.missing_bytes());
             self.to_repair.insert(id);
+            // Its copy here may have to wait, and none can be sent until then.
+            if !entry.is_new_result {
+                self.replicator.prefer_fetches(id);
+            }
         } else if !entry.has_unread
             && !can_regain
             && (status.all_answered || (status.quorum_answered && patience_over))
@@ -84,8 +88,9 @@ impl Manager {
     pub(super) fn start_repairs(&mut self) {
         while !self.to_repair.is_empty()
             && self.repairs().count() < REPAIRS
-            && let Some(id) = self.to_repair.pop_first()
+            && let Some(&id) = self.to_repair.iter().find(|&&id| self.may_repair(id))
         {
+            self.to_repair.remove(&id);
             self.fill(id);
         }
     }
@@ -219,6 +224,18 @@ impl Manager {
         self.refused.remove(&id);
     }
 
+    /// Whether a blob that is short of copies holds up a recount. Only one that is nowhere does not:
+    /// former members may be discarded next, and a segment is of use without its dead bytes.
+    fn is_owed(&self, id: BlobId) -> bool {
+        let Some(entry) = self.entries.get(&id).filter(|it| !it.upload && !it.parked) else {
+            return false;
+        };
+        entry.has_unread
+            || entry.local.as_ref().is_none_or(|held| !held.is_empty())
+            || !self.replicator.status(id).quorum_answered
+            || self.replicator.has_more(id)
+    }
+
     pub(super) fn announce(&mut self) {
         if self.unsettled.take_if(|unsettled| unsettled.is_empty()).is_some() {
             self.emit(BlobEvent::Mirrored(self.members.clone()));
@@ -229,21 +246,17 @@ impl Manager {
         let on_mirrors = self.replicator.short();
         let only_here = self.returning.keys().filter(|id| !on_mirrors.contains(id));
         let short = on_mirrors.len() + only_here.count();
-        let needs_disk = on_mirrors
-            .iter()
-            .filter_map(|id| self.entries.get(id))
-            .any(|it| !it.upload && !it.parked && (it.local.is_none() || it.is_whole()));
-        let is_counted = self.swept && !needs_disk && self.replicator.is_reread();
+        let is_counted = self.recounting.is_some()
+            && self.swept
+            && !on_mirrors.iter().any(|&id| self.is_owed(id))
+            && self.replicator.is_reread();
         if let Some(number) = self.recounting.take_if(|_| is_counted) {
             self.emit(BlobEvent::Recounted(number));
         }
         if self.swept && self.said_short.replace(short) != Some(short) {
             self.emit(BlobEvent::Short(self.members.clone(), short));
         }
-        let returning = self.returning.values().sum();
-        if self.swept && self.said_returning.replace(returning) != Some(returning) {
-            self.emit(BlobEvent::Returning(returning));
-        }
+        self.announce_returning();
         if self.said_give_way != self.replicator.must_give_way() {
             self.said_give_way ^= true;
             self.emit(BlobEvent::GiveWay(self.said_give_way));

@@ -3,7 +3,7 @@
 //! A chunk becomes a hole only once this disk has all its pieces. So the folder and the segments
 //! together always have the whole output, and the saved plan says which bytes belong where.
 
-use super::{JobFiles, JobSegments, Planned, tables::load_plan, unless_changed};
+use super::{Allowance, JobFiles, JobSegments, Planned, tables::load_plan, unless_changed};
 use sealrun_archive::Error;
 use sealrun_protocol::{
     BlobId, Hash,
@@ -56,18 +56,23 @@ impl JobSegments {
 
     /// Seals what this disk lacks of these segments and the folder has. Returns whether the disk then
     /// has all of them. After an error, the folder may have more to give.
-    pub(super) fn resume(&self, named: &[Segment], files: &mut impl JobFiles) -> io::Result<bool> {
+    pub(super) fn resume(
+        &self,
+        named: &[Segment],
+        allowance: Allowance,
+        files: &mut impl JobFiles,
+    ) -> io::Result<bool> {
         if !self.has_all(named)?
             && let Some((mut planned, manifest)) = load_plan(&self.shelf, self.job)?
         {
             files.take_listing(manifest)?;
             let pages = self.draft(&planned, files)?.pages;
             planned.pages = pages.as_ref().map(|table| table.segment);
-            self.seal_rest(&planned, named, files)?;
+            self.seal_rest(&planned, named, allowance, files)?;
             if let Some(table) = pages
                 && let Some(stored) = self.stored(table.segment)
             {
-                self.seal(&planned, &table, &stored, files)?;
+                self.seal(&planned, &table, (&stored, allowance.keep_free), files)?;
             }
         }
         self.has_all(named)
@@ -96,10 +101,11 @@ impl JobSegments {
         &self,
         planned: &Planned,
         named: &[Segment],
+        allowance: Allowance,
         files: &impl JobFiles,
     ) -> io::Result<()> {
         let all_bytes: u64 = named.iter().map(|segment| u64::from(segment.len)).sum();
-        let is_tight = self.shelf.folder.capacity()?.free / 2 < all_bytes;
+        let is_tight = allowance.bytes / 2 < all_bytes;
         let named = BTreeSet::from_iter(named);
         let tables = Vec::from_iter(planned.tables.iter().filter(|it| named.contains(&it.segment)));
         if is_tight {
@@ -108,9 +114,7 @@ impl JobSegments {
         for table in tables {
             // The result has been deleted.
             let Some(stored) = self.stored(table.segment) else { continue };
-            let release =
-                |chunks| _ = is_tight.then(|| self.release(planned, [(&**table, chunks)], files));
-            self.seal_lacking(planned, table, &stored, files, release)?;
+            self.seal_lacking(planned, table, (&stored, allowance.keep_free), files, is_tight)?;
             self.check_spent(planned, table, &stored, files)?;
         }
         Ok(())

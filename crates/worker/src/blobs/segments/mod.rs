@@ -14,7 +14,7 @@ pub use scout::Look;
 pub use stream::Stream;
 pub use tables::{remove_tables, saved_tables};
 
-use super::{ReadWhole, Shelf};
+use super::{Allowance, ReadWhole, Shelf};
 use plan::Hashed;
 use scout::Scout;
 use sealrun_archive::{At, Error, Source};
@@ -32,7 +32,7 @@ use sealrun_transfer::{
 use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
-    ops::{Range, RangeInclusive},
+    ops::RangeInclusive,
     sync::{Arc, Mutex, MutexGuard},
 };
 use window::Window;
@@ -58,14 +58,25 @@ pub enum SegmentOp {
     },
     Seal(Arc<Table>),
     /// Seals the pieces that this disk lacks and the output has, unless the result has been deleted.
-    Refill(Arc<Table>),
-    /// Refills these segments of a signed tree by its saved plan, from a folder that may have holes.
-    Resume(Vec<Segment>),
+    /// If it `may_release`, a tight disk gets each chunk's blocks back at once.
+    Refill {
+        table: Arc<Table>,
+        allowance: Allowance,
+        may_release: bool,
+    },
+    /// Refills the segments of a signed tree by its saved plan, from a folder that may have holes.
+    Resume(Rest),
     /// Deletes this disk's copy, or ends the stream.
     Evict(Segment),
     /// Gives back the blocks of output that these segments hold.
     Release(Vec<Arc<Table>>),
     SyncOutput,
+}
+
+#[derive(Clone, Debug)]
+pub struct Rest {
+    pub segments: Vec<Segment>,
+    pub allowance: Allowance,
 }
 
 /// What came of a [`SegmentOp`].
@@ -105,6 +116,9 @@ struct State {
     planned: Option<ReadWhole<Arc<Planned>>>,
     saved: BTreeSet<Segment>,
 }
+
+/// A segment's copy, and the bytes that a write to it must leave free.
+type Target<'a> = (&'a Stored, u64);
 
 /// All that it takes to make the last plan's manifest again.
 struct Planned {
@@ -148,11 +162,15 @@ impl JobSegments {
                 let blob = self.sealer.blob(table.segment);
                 let stored = self.shelf.to_seal(blob.id, Shape { len: blob.len }.pieces());
                 self.save_once(&table);
-                let sealed = self.planned().map(|it| self.seal(&it, &table, &stored, files));
+                let sealed = self.planned().map(|it| self.seal(&it, &table, (&stored, 0), files));
                 Worked::Sealed(table.segment, sealed.unwrap_or(Ok(false)))
             }
-            SegmentOp::Refill(table) => Worked::Sealed(table.segment, self.refill(&table, files)),
-            SegmentOp::Resume(segments) => Worked::Resumed(self.resume(&segments, files)),
+            SegmentOp::Refill { table, allowance, may_release } => {
+                Worked::Sealed(table.segment, self.refill(&table, allowance, may_release, files))
+            }
+            SegmentOp::Resume(Rest { segments, allowance }) => {
+                Worked::Resumed(self.resume(&segments, allowance, files))
+            }
             SegmentOp::Evict(segment) => {
                 self.shelf.end_stream(self.sealer.blob(segment).id);
                 self.stored(segment).inspect(|stored| stored.evict());
@@ -236,12 +254,12 @@ impl JobSegments {
         &self,
         planned: &Planned,
         table: &Table,
-        stored: &Stored,
+        target: Target,
         files: &impl JobFiles,
     ) -> io::Result<bool> {
         let mut fault = None;
         let store = |pieces: &[Piece]| {
-            let written = self.store(table, stored, pieces);
+            let written = self.store(table, target, pieces);
             written.map_err(|error| fault.insert(error).kind()).at(self.shelf.folder.path())
         };
         let sealed = if planned.pages == Some(table.segment) {
@@ -257,25 +275,33 @@ impl JobSegments {
     }
 
     /// A piece with bytes that no file has any longer is left to the mirrors.
-    fn refill(&self, table: &Table, files: &impl JobFiles) -> io::Result<bool> {
+    fn refill(
+        &self,
+        table: &Table,
+        allowance: Allowance,
+        may_release: bool,
+        files: &impl JobFiles,
+    ) -> io::Result<bool> {
         let Some((planned, stored)) = self.planned().zip(self.stored(table.segment)) else {
             return Ok(false);
         };
+        let target = (&*stored, allowance.keep_free);
+        let releases = may_release && allowance.bytes / 2 < table.segment.len.into();
         match planned.pages == Some(table.segment) {
-            true => self.seal(&planned, table, &stored, files),
-            false => self.seal_lacking(&planned, table, &stored, files, drop).map(|()| true),
+            true => self.seal(&planned, table, target, files),
+            false => self.seal_lacking(&planned, table, target, files, releases).map(|()| true),
         }
     }
 
-    /// Each chunk is checked against its hash, so a hole cannot pass for one. `stored_part` hears
-    /// which chunks each write has touched.
+    /// Each chunk is checked against its hash, so a hole cannot pass for one. If it `releases`, each
+    /// write is followed by the blocks of the chunks that it has completed.
     fn seal_lacking(
         &self,
         planned: &Planned,
         table: &Table,
-        stored: &Stored,
+        target @ (stored, _): Target,
         files: &impl JobFiles,
-        stored_part: impl Fn(Range<usize>),
+        releases: bool,
     ) -> io::Result<()> {
         let read = |chunk: usize| {
             let hash = table.chunks[chunk].0;
@@ -288,18 +314,26 @@ impl JobSegments {
         let all = 0..Shape { len: table.segment.len.into() }.pieces();
         let lacking = Vec::from_iter(stored.try_held()?.gaps(&all).flatten());
         for batch in lacking.chunks(PIECES_PER_CHUNK as usize) {
-            self.store(table, stored, &Vec::from_iter(batch.iter().filter_map(&mut seal)))?;
-            stored_part(
-                table.chunks_in(batch[0]).start..table.chunks_in(batch[batch.len() - 1]).end,
-            );
+            self.store(table, target, &Vec::from_iter(batch.iter().filter_map(&mut seal)))?;
+            if releases {
+                let [first, last] = [0, batch.len() - 1].map(|at| table.chunks_in(batch[at]));
+                self.release(planned, [(table, first.start..last.end)], files);
+            }
         }
         Ok(())
     }
 
-    fn store(&self, table: &Table, stored: &Stored, pieces: &[Piece]) -> io::Result<()> {
+    fn store(
+        &self,
+        table: &Table,
+        (stored, keep_free): Target,
+        pieces: &[Piece],
+    ) -> io::Result<()> {
         // Filling the disk, only to fail, would starve the journal each time.
         match self.shelf.folder.capacity() {
-            Ok(disk) if disk.free < (pieces.len() * SLOT_BYTES) as u64 => {
+            Ok(disk)
+                if disk.free.saturating_sub(keep_free) < (pieces.len() * SLOT_BYTES) as u64 =>
+            {
                 Err(ErrorKind::StorageFull.into())
             }
             _ => stored.write(Shape { len: table.segment.len.into() }.pieces(), pieces).map(drop),

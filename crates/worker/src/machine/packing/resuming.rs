@@ -6,8 +6,8 @@
 
 use super::Disposable;
 use crate::{
-    blobs::{BlobEvent, Purpose, SegmentOp},
-    machine::Effect,
+    blobs::{Allowance, BlobEvent, Purpose, Rest, SegmentOp},
+    machine::{Effect, space::sealed},
 };
 use sealrun_link::timing::backoff;
 use sealrun_protocol::{JobId, job::Blob, tree::Segment};
@@ -97,6 +97,7 @@ impl Resuming {
         now: Duration,
         has_two_holders: bool,
         is_retained: impl Fn(JobId) -> bool,
+        allowance: impl Fn() -> Allowance,
     ) -> Orders {
         let mut orders = Orders::default();
         self.folders.retain(|&job, folder| {
@@ -123,7 +124,10 @@ impl Resuming {
                     Stage::Waiting(Some(own))
                 }
                 Stage::Waiting(_) if self.is_swept && folder.try_at <= now => {
-                    let op = SegmentOp::Resume(folder.segments.clone());
+                    let op = SegmentOp::Resume(Rest {
+                        segments: folder.segments.clone(),
+                        allowance: allowance(),
+                    });
                     orders.now.push(Effect::Segments(job, op));
                     Stage::Sealing
                 }
@@ -132,6 +136,12 @@ impl Resuming {
             true
         });
         orders
+    }
+
+    /// The most that the tries under way may write.
+    pub fn bytes_under_way(&self) -> u64 {
+        let sealing = self.folders.values().filter(|it| it.stage == Stage::Sealing);
+        sealing.flat_map(|it| &it.blobs).map(|blob| sealed(blob.len)).sum()
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
@@ -155,11 +165,11 @@ mod tests {
     ) -> Vec<&'static str> {
         let mut resuming = Resuming::default();
         resuming.add(JOB, Vec::new(), Vec::new());
-        assert!(resuming.advance(Duration::ZERO, has_two_holders, |_| true).now.is_empty());
-        resuming.handle_blob_event(&BlobEvent::Returning(0));
+        assert!(resuming.advance(Duration::ZERO, has_two_holders, |_| true, room).now.is_empty());
+        resuming.handle_blob_event(&BlobEvent::Returning(Default::default()));
         let play = |(is_whole, answer)| {
             let now = resuming.poll_timeout().expect("a try is due");
-            let advance = |it: &mut Resuming| it.advance(now, has_two_holders, |_| true);
+            let advance = |it: &mut Resuming| it.advance(now, has_two_holders, |_| true, room);
             assert!(matches!(advance(&mut resuming).now[..], [Effect::Segments(..)]));
             resuming.handle_resumed(JOB, is_whole);
             assert!(matches!(advance(&mut resuming).now[..], [Effect::Keep(..)]));
@@ -172,6 +182,10 @@ mod tests {
             }
         };
         tries.into_iter().map(play).collect()
+    }
+
+    fn room() -> Allowance {
+        Allowance::UNLIMITED
     }
 
     fn full() -> io::Result<bool> {
@@ -194,11 +208,11 @@ mod tests {
     fn the_folder_of_a_deleted_result_goes_once_nothing_reads_it() {
         let mut resuming = Resuming::default();
         resuming.add(JOB, Vec::new(), Vec::new());
-        resuming.handle_blob_event(&BlobEvent::Returning(0));
-        resuming.advance(Duration::ZERO, false, |_| true);
-        assert!(resuming.advance(Duration::ZERO, false, |_| false).after_commit.is_empty());
+        resuming.handle_blob_event(&BlobEvent::Returning(Default::default()));
+        resuming.advance(Duration::ZERO, false, |_| true, room);
+        assert!(resuming.advance(Duration::ZERO, false, |_| false, room).after_commit.is_empty());
         resuming.handle_resumed(JOB, Ok(false));
-        let orders = resuming.advance(Duration::ZERO, false, |_| false);
+        let orders = resuming.advance(Duration::ZERO, false, |_| false, room);
         assert!(matches!(orders.after_commit[..], [Effect::Discard(_), _]));
     }
 }

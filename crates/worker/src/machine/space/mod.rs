@@ -4,6 +4,7 @@
 //! to start, and uploads get what is left.
 
 mod cache;
+mod copies;
 mod estimate;
 mod quota;
 mod room;
@@ -40,6 +41,7 @@ pub struct Space {
     refusal: Option<quota::Refusal>,
     /// Retained results and inputs that are still to come back to the disk. They are owed it too.
     pub returning: u64,
+    pub copies: copies::Copies,
     /// What the inputs of some jobs have turned out to take as files.
     pub input_bytes: HashMap<JobId, u64>,
     /// What the next job of each task lacks.
@@ -127,9 +129,10 @@ impl Space {
         (MARGIN.of(self.disk_size) / one_in).max(large.min(SEALING_BYTES))
     }
 
-    /// A run may delete what it has written, so it must then be measured again and again.
+    /// A run may delete what it has written, and nothing announces room for a copy. The disk must then
+    /// be measured again and again.
     pub fn relies_on_measures(&self) -> bool {
-        self.written.total() > 0
+        self.written.total() > 0 || self.copies.are_waiting()
     }
 
     /// The bytes of the disk that are spoken for.

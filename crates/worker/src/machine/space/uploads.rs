@@ -4,7 +4,7 @@
 //! the [`Cache`] only while it runs. Its bytes outlive its request, until their room is needed.
 
 use super::{Cache, Names, Room, sealed};
-use crate::blobs::Call;
+use crate::blobs::{Call, Purpose};
 use crate::machine::{Effect, gate::Obstacle, sessions::Caller};
 use sealrun_protocol::{
     BlobId, JobId,
@@ -38,12 +38,16 @@ pub struct Uploads {
     pub cache: Cache,
     /// Something has happened that may let another upload run.
     changed: bool,
+    /// How often any has begun to run.
+    runs: u32,
 }
 
 struct Open {
     job: JobId,
     upload: Upload,
     running: bool,
+    /// The number of its last run. What an earlier one stored may have been dropped since.
+    run: u32,
     /// Verified, synced and mirrored, and not set aside since.
     is_stored: bool,
     /// The mirrors have turned it away since it began to run.
@@ -75,8 +79,9 @@ impl Upload {
         self.request.inputs.as_ref().expect("it names blobs")
     }
 
-    fn expect(&self) -> Effect {
-        Effect::Blobs(Call::Expect(self.request.job(), self.request.user, self.inputs().blobs()))
+    fn expect(&self, run: u32) -> Effect {
+        let purpose = Purpose::Inputs(self.request.job(), run);
+        Effect::Blobs(Call::Expect(purpose, self.request.user, self.inputs().blobs()))
     }
 }
 
@@ -104,6 +109,10 @@ impl Uploads {
     pub fn note_received(&mut self, blob: BlobId, bytes: u64, tick: Duration) {
         self.cache.note_received(blob, bytes);
         self.open.iter_mut().filter(|it| it.is_bringing(blob)).for_each(|it| it.heard_at = tick);
+    }
+
+    pub fn is_last_run(&self, job: JobId, run: u32) -> bool {
+        self.open.iter().any(|open| open.job == job && open.run == run)
     }
 
     pub fn note_stored(&mut self, job: JobId) {
@@ -147,7 +156,7 @@ impl Uploads {
     ) -> bool {
         let user = upload.caller.user;
         if let Some(known) = self.open.iter_mut().find(|open| open.job == job) {
-            effects.extend(known.running.then(|| upload.expect()));
+            effects.extend(known.running.then(|| upload.expect(known.run)));
             (known.upload, known.heard_at) = (upload, tick);
             return true;
         }
@@ -159,6 +168,7 @@ impl Uploads {
             job,
             upload,
             running: false,
+            run: 0,
             is_stored: false,
             refused: false,
             reason: None,
@@ -186,8 +196,12 @@ impl Uploads {
 
     /// Whoever lacks room gets that of idle blobs, and last of all that of uploads which are waiting.
     pub fn give_way(&mut self) {
-        let wanted = self.open.iter().flat_map(|open| open.upload.names.ids()).collect();
-        self.changed |= self.cache.clear(&wanted) || self.cache.clear(&BTreeSet::new());
+        self.changed |= self.evict_unwanted() || self.cache.clear(&BTreeSet::new());
+    }
+
+    /// Evicts the idle blobs that no open upload names. Returns whether there was any.
+    pub fn evict_unwanted(&mut self) -> bool {
+        self.cache.clear(&self.open.iter().flat_map(|open| open.upload.names.ids()).collect())
     }
 
     /// Runs the uploads that fit in `left`, oldest first, and pauses the others. They leave room for
@@ -202,7 +216,7 @@ impl Uploads {
         let Spare { mut left, mut next_start, mut is_alone, jobs_lack_mirrors } = spare;
         let (mut reclaim, mut idle, mut paused) = (false, None, Vec::new());
         let cache = &mut self.cache;
-        for Open { job, upload, running, is_stored, refused, reason, .. } in &mut self.open {
+        for Open { job, upload, running, run, is_stored, refused, reason, .. } in &mut self.open {
             let with_it = next_start.max(Room::on_disk(sealed(upload.inputs().size())));
             let rest = cache.needs(*job, &upload.names);
             let result = upload.request.task().map(&for_result).unwrap_or_default();
@@ -217,7 +231,9 @@ impl Uploads {
             match (mem::replace(running, reason.is_none()), &reason) {
                 (false, None) => {
                     cache.pin(*job, upload.names.clone());
-                    effects.push_back(upload.expect());
+                    self.runs = self.runs.wrapping_add(1);
+                    *run = self.runs;
+                    effects.push_back(upload.expect(*run));
                     idle = None;
                 }
                 (true, Some(_)) => {

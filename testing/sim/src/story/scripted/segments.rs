@@ -8,13 +8,14 @@ use crate::{
     world::{Outputs, PIECE_SENT, Sizes, Stop, Who, World},
 };
 use sealrun_protocol::{JobId, job::State, message::ClientMessage};
-use sealrun_storage::fake::FakeDisk;
+use sealrun_storage::{Disk, fake::FakeDisk};
 use sealrun_transfer::{piece_file::SLOT_BYTES, stored::list_in};
 use std::cell::Cell;
 
 const CHUNK: u64 = 32;
 /// The last piece is written at the exit.
 const PIECES: u64 = 20 * CHUNK + 1;
+const RESERVE_MIB: u64 = 60;
 const RUN_SECONDS: u32 = 30;
 const PLANNED: &str = "segments: a tree planned";
 
@@ -342,7 +343,89 @@ fn two_trees_that_share_the_last_room_do_not_block_each_other() -> Told {
     Ok(())
 }
 
+/// Its own copy may take far more than the files give back. The neighbour may write at any moment.
+#[test]
+fn a_results_copy_leaves_a_running_jobs_reserve_free() -> Told {
+    let mut unfinished = 0;
+    for seed in 0..18 {
+        let (are_linked, is_restless, is_killed) = (seed % 3 == 0, seed % 3 == 1, seed % 2 == 1);
+        let (mut story, job) = Story::with_a_neighbour(seed, is_restless)?;
+        let disk = story.disk().clone();
+        story.outputs().charge_to(disk.clone(), are_linked);
+        story.step_until(|story| story.count(PLANNED) > 0)?;
+        story.leave_room(RESERVE_MIB + [44, 52, 60][seed as usize / 6]);
+        story.step_until_it_ends(job)?;
+        let (kill_at, end) = (story.world.now + SECOND / 50, story.world.now + 20 * SECOND);
+        let mut is_due = is_killed;
+        while story.world.now < end {
+            story.world.run_for(SECOND / 200)?;
+            let free = disk.free_bytes().expect("no fault");
+            assert!(free >= RESERVE_MIB << 20, "{free} bytes are free, in story {seed}");
+            if story.world.now >= kill_at && std::mem::take(&mut is_due) {
+                story.world.stop(WORKER, Stop::Kill);
+            }
+        }
+        let lacks_its_copy = |story: &mut Story| {
+            let owed = story.world.checker.owed_blobs(story.world.now);
+            owed.iter().any(|it| story.copies(it, &[]) == 0)
+        };
+        if lacks_its_copy(&mut story) {
+            unfinished += 1;
+            assert!(story.world.status(0).is_some_and(|it| it.short_of_copies > 0));
+            let draft = story.draft("quick");
+            let small = story.world.submit(0, vec![draft])[0];
+            story.step_until(|story| story.world.checker.outcome(small).is_some())?;
+        }
+        assert!(are_linked || is_restless || is_killed || !lacks_its_copy(&mut story));
+        disk.set_capacity(None);
+        story.step_until(|story| !lacks_its_copy(story))?;
+    }
+    assert!(unfinished >= 6);
+    Ok(())
+}
+
+/// The worker goes away before it has its own copy, and is sure to have it once it has been back.
+#[test]
+fn a_reclaim_spares_a_tree_until_its_worker_has_all_of_it() -> Told {
+    for seed in 0..6 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.world.are_instruments_restless = seed % 2 == 0;
+        story.step_until_it_ends(job)?;
+        for (least, most) in [(2, 3), (0, 0)] {
+            let mirrors = story.mirrors(true);
+            story.world.switch_off(WORKER);
+            (0..3).for_each(|node| story.world.reclaim_blobs(node));
+            for owed in story.world.checker.owed_blobs(story.world.now) {
+                assert!((least..=most).contains(&story.copies_on_mirrors(&owed, &mirrors)));
+            }
+            story.world.switch_on(WORKER);
+            story.world.run_for(60 * SECOND)?;
+        }
+    }
+    Ok(())
+}
+
 impl Story {
+    /// Another job runs for long, and has yet to write any of its reserve.
+    fn with_a_neighbour(seed: u64, is_restless: bool) -> Result<(Self, JobId), Violation> {
+        let task = format!(
+            "tasks.reserved = {{ command = ['/slow', '{{n}}'], params.n.type = 'int', reserve = '{RESERVE_MIB}MiB' }}"
+        );
+        let mut story = Self::for_instruments(seed, 3, 100 * PIECES, &task)?;
+        story.world.instrument_time = 3600 * SECOND;
+        let draft = story.draft("reserved");
+        let neighbour = story.world.submit(0, vec![draft])[0];
+        story.step_until(|story| story.outputs().is_aside(neighbour).is_some())?;
+        story.outputs().hold_back(neighbour);
+        story.world.instrument_time = RUN_SECONDS * SECOND;
+        story.world.are_instruments_restless = is_restless;
+        let draft = story.draft("slow");
+        let job = story.world.submit(0, vec![draft])[0];
+        story.step_until(|story| story.outputs().is_aside(job).is_some())?;
+        story.world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
+        Ok((story, job))
+    }
+
     fn with_an_instrument(seed: u64, nodes: usize) -> Result<(Self, JobId), Violation> {
         Self::with_an_instrument_and_quota(seed, nodes, 100 * PIECES)
     }
@@ -352,7 +435,19 @@ impl Story {
         nodes: usize,
         pieces: u64,
     ) -> Result<(Self, JobId), Violation> {
-        let mut world = World::new(Dice::new(seed), nodes, format!("slots = 2\n{TASKS}"));
+        let mut story = Self::for_instruments(seed, nodes, pieces, "")?;
+        let draft = story.draft("slow");
+        let job = story.world.submit(0, vec![draft])[0];
+        Ok((story, job))
+    }
+
+    fn for_instruments(
+        seed: u64,
+        nodes: usize,
+        pieces: u64,
+        task: &str,
+    ) -> Result<Self, Violation> {
+        let mut world = World::new(Dice::new(seed), nodes, format!("slots = 2\n{TASKS}{task}"));
         (world.are_tasks_sure, world.supervisors_survive_percent) = (true, 100);
         (world.tampering_percent, world.in_place_percent) = (0, 0);
         (world.are_instruments_restless, world.instrument_time) = (false, RUN_SECONDS * SECOND);
@@ -362,9 +457,7 @@ impl Story {
         story.calm()?;
         story.world.set_output_sizes(Sizes { percent: 100, pieces: vec![PIECES as u32] });
         story.world.report.counts.clear();
-        let draft = story.draft("slow");
-        let job = story.world.submit(0, vec![draft])[0];
-        Ok((story, job))
+        Ok(story)
     }
 
     /// The rest is written at the exit, and the disk is too tight for all its copies.

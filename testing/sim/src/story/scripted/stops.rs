@@ -6,7 +6,7 @@ use crate::{
     checker::Owed,
     dice::Dice,
     story::{Story, TASKS},
-    world::{Sizes, Who, World},
+    world::{Sizes, Stop, Who, World},
 };
 use sealrun_transfer::answer::ReadPieces;
 use sealrun_worker::machine::Unproved;
@@ -98,12 +98,51 @@ fn a_stop_gives_the_witness_the_small_results_of_a_silent_holder() -> Result<(),
     Ok(())
 }
 
+/// The lab's own mirrors take nothing from the relay's, and this disk has no room to carry it over.
+#[test]
+fn a_stop_waits_for_a_result_that_only_former_members_have() -> Result<(), Violation> {
+    for seed in 0..4 {
+        let mut story = Story::new(World::new(Dice::new(seed), 5, TASKS.into()), false);
+        story.calm()?;
+        story.wait_for(Story::few_or_lagging)?;
+        story.send_job_of(100);
+        story.wait_for(Story::open_work)?;
+        let owed = story.world.checker.owed_blobs(story.world.now).pop().expect("it is large");
+        let old = story.mirrors(true);
+        story.world.stop(Who::Copy(0), Stop::Kill);
+        let disk = story.world.site(0).disk.clone();
+        disk.folder("blobs").remove(&owed.blob.id.to_string()).expect("it had its copy");
+        disk.set_capacity(Some(disk.used_bytes() + (8 << 20)));
+        story.world.run_for(10 * SECOND)?;
+
+        let all = story.world.nodes.iter().map(|node| node.address);
+        story.world.own_mirrors = all.filter(|it| !old.contains(it)).collect();
+        story.world.name_own_mirrors(0);
+        story.step_until(|story| story.mirrors(true).iter().all(|it| !old.contains(it)))?;
+        assert_eq!(story.stop_verdict()?, Err(Unproved::Blobs));
+        disk.set_capacity(None);
+        story.world.run_for(30 * SECOND)?;
+        assert_eq!(story.stop_verdict()?, Ok(()));
+    }
+    Ok(())
+}
+
 impl Story {
+    /// After a success, all that is owed must outlast this disk, the former members and any one other.
     fn stop_verdict(&mut self) -> Result<Result<(), Unproved>, Violation> {
         let verdict = |story: &Self| story.world.copies[0].as_ref()?.stop_verdict;
         self.world.stop_gently(0);
         self.step_until(|story| verdict(story).is_some())?;
-        Ok(verdict(self).expect("it has stopped"))
+        if let Err(unproved) = verdict(self).expect("it has stopped") {
+            return Ok(Err(unproved));
+        }
+        let chain = self.world.newest_chain().expect("it has members");
+        let members = Vec::from_iter(chain.newest().seats.iter().map(|seat| seat.0));
+        for owed in self.world.checker.owed_blobs(self.world.now) {
+            let copies = self.copies_on_mirrors(&owed, &members);
+            assert!(copies > members.len() / 2, "the members have {copies} copies of a result");
+        }
+        Ok(Ok(()))
     }
 
     fn holders_of(&self, owed: &Owed) -> Vec<usize> {
