@@ -140,6 +140,7 @@ keeper is a shim.
 | [Shared keys](shared-keys.md) | Which keys are one key, and where an uncollected result waits. |
 | [Start permits](start-permits.md) | Starts that only a commit allows, keys spent for nothing, and who may download. |
 | [Storing output](packing.md) | Sealing a result without losing it, or needing its size twice. |
+| [Room for a worker's own copy](room-for-a-workers-own-copy.md) | Why a result's copy is written only under an allowance. |
 | [One account of space](account-of-space.md) | Why room is promised before it is used. |
 | [One gate before every start](one-gate.md) | What is checked again when a job has waited. |
 | [One typed gate](one-typed-gate.md) | Why one function gives the reason for every wait. |

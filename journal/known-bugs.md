@@ -17,7 +17,6 @@ Each of these was seen once or only read, and has no script. Bugs and limits tha
 
 ## Only read
 
-- If a worker's blob thread stalls while an upload is paused, evicted and resumed, an old `Kept` can still accept the job. The mirrors keep the inputs, but the job may wait for a restart.
 - A start writes a stray blob back without comparing it, and a log of 0.5.0 with over 2³⁰ entries would not open. [A review](review-of-the-twenty-fixes-1.md#doubts-that-were-not-tried) has both.
 - Mirrors can hand a journal to one that its owner has declared dead.
 - ddc48bfc's `worker recover` wins a term on an upgraded journal before it fails as too old, which may fence a live worker.
