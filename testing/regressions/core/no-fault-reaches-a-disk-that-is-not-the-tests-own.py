@@ -18,9 +18,9 @@ def case_only_its_own_mounts_pass():
         volume, small = Volume(rig, "volume").path, rig.small_disk(1)
         need(not is_refused(volume) and not is_refused(small), "a disk of its own is refused")
         need(is_refused(volume, top=rig.lab), "another test's image passes")
-        for name, source in {"scratch": tempfile.gettempdir(), "memory": "/dev/shm"}.items():
+        for name, source in {"system": "/usr", "memory": "/dev/shm"}.items():
             (bound := small / name).mkdir()
-            subprocess.run(["mount", "--bind", source, bound], check=True)
+            subprocess.run(["mount", "--bind", "-o", "ro", source, bound], check=True)
             is_safe = is_refused(bound)
             subprocess.run(["umount", bound], check=True)
             need(is_safe, f"{source} passes")
