@@ -199,6 +199,9 @@ pub enum Command {
     Free {
         #[arg(required = true)]
         keys: Vec<String>,
+        /// Only from this worker. A key that has been freed before needs it
+        #[arg(long)]
+        worker: Option<String>,
     },
     /// Cancel any user's job on a worker
     Cancel {

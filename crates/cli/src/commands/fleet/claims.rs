@@ -1,6 +1,6 @@
 //! `fleet free`, and which workers' spent keys the fleet lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,15 +17,16 @@ use super::Admin;
 use crate::{output, text};
 
 impl Admin<'_> {
-    pub async fn free(&mut self, keys: &[String]) -> Result<ExitCode> {
+    pub async fn free(&mut self, keys: &[String], named: Option<&str>) -> Result<ExitCode> {
         self.fleet.repair().await?;
         let (before, mut held) = (self.holders(keys).await?, BTreeMap::<_, Vec<_>>::new());
         for (key, holders) in keys.iter().zip(&before) {
             if holders.is_empty() {
                 bail!("{}, so nothing was freed", self.explain_absence(key).await);
             }
-            let holders = holders.iter().filter(|holder| !holder.is_freed);
-            holders.for_each(|it| held.entry(it.worker).or_default().push(it.name));
+            for holder in self.to_overrule(key, holders, named)? {
+                held.entry(holder.worker).or_default().push(holder.name);
+            }
         }
         let mut present = self.all_workers();
         present.retain(|(_, address)| held.contains_key(address));
@@ -57,12 +58,38 @@ impl Admin<'_> {
             meant.sort_by_key(|it| (it.worker, !may_have_run(it)));
             meant.dedup_by_key(|it| it.worker);
             rows.extend(meant.into_iter().map(|it| self.report_freed(key, it)));
+            let others = holders.iter().filter(|it| !is_meant(it));
+            for worker in BTreeSet::from_iter(others.map(|it| self.name_of(it))) {
+                output::note(text::line(&format!(
+                    "but {worker} has {key:?} now, and keeps it. If that worker is gone too, add \
+                     --worker {worker}"
+                )));
+            }
         }
         output::note("a home that sent such a key there needs --again to send it elsewhere");
         if self.format == output::Format::Json {
             output::json(&json!({ "freed": rows }))?;
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Once a key has been freed, its holder is the worker that took it afterwards. A repeat of the
+    /// command must not free that one too, so it has to be named.
+    fn to_overrule(&self, key: &str, all: &[Holder], named: Option<&str>) -> Result<Vec<Holder>> {
+        let mut holders = all.to_vec();
+        if let Some(named) = named {
+            holders.retain(|it| self.name_of(it) == named);
+            ensure!(!holders.is_empty(), "{named:?} has no key {key:?}, so nothing was freed");
+        } else if self.fleet.roster().facts().any(|(_, fact)| frees_any(fact, all)) {
+            holders.clear();
+        }
+        holders.retain(|it| !it.is_freed);
+        Ok(holders)
+    }
+
+    fn name_of(&self, holder: &Holder) -> String {
+        let known = self.fleet.roster().name_of(Kind::Worker, holder.worker);
+        known.map_or_else(|| holder.worker.to_string(), Into::into)
     }
 
     /// The names of those among these workers, or `None` if the coordinator does not say.
@@ -124,8 +151,7 @@ impl Admin<'_> {
     }
 
     fn report_freed(&self, key: &str, holder: &Holder) -> Value {
-        let known = self.fleet.roster().name_of(Kind::Worker, holder.worker);
-        let worker = known.map_or_else(|| holder.worker.to_string(), Into::into);
+        let worker = self.name_of(holder);
         let may_have_run = may_have_run(holder);
         output::note(text::line(&match may_have_run {
             true => format!(
@@ -136,6 +162,11 @@ impl Admin<'_> {
         }));
         json!({ "key": key, "worker": worker, "may_have_run": may_have_run })
     }
+}
+
+/// From whichever worker, since one that has come back gives up its claim.
+fn frees_any(fact: &Fact, holders: &[Holder]) -> bool {
+    matches!(fact, Fact::Freed(_, names) if holders.iter().any(|it| names.contains(&it.name)))
 }
 
 fn may_have_run(holder: &Holder) -> bool {

@@ -199,7 +199,7 @@ impl Admin<'_> {
             }
             Command::Status { worker, patience } => self.status(worker, patience).await,
             Command::Coordinator(args) => self.coordinator(args).await,
-            Command::Free { keys } => self.free(&keys).await,
+            Command::Free { keys, worker } => self.free(&keys, worker.as_deref()).await,
             Command::People => self.people().await,
             Command::Pause { worker, task, patience } => {
                 let address = self.find(&worker).await?;
