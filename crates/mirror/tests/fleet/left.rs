@@ -146,11 +146,13 @@ fn a_worker_that_is_far_behind_obeys_what_it_can_and_fetches_the_rest_from_any_w
     net.edit(&mut ada, |edit| edit.revoke("dee"));
     net.read(&mut worker);
     assert!(!worker.knows(&cy) && !worker.knows(&dee));
-    let doubts = [&ada, &bob].map(|it| worker.replica.is_ended_beyond_log(it.identity.address()));
-    assert_eq!(doubts, [false, true]);
+    // What it lacks may also cancel a job of Ada's.
+    let [ada, bob] = [&ada, &bob].map(|it| it.identity.address());
+    assert!([ada, bob].iter().all(|&it| worker.replica.is_doubted_beyond_log(it)));
     net.switch_on(spare);
     net.read(&mut worker);
     assert_eq!(worker.people(), ["ada"]);
+    assert!(!worker.replica.is_doubted_beyond_log(ada));
 }
 
 #[test]

@@ -21,8 +21,8 @@ pub enum Wait {
     #[error("the fleet's coordinator {0} to take this worker's spent keys")]
     Upload(String),
     #[error(
-        "the fleet's coordinator or another of its workers, for changes of the roster that seem to \
-         have ended this job's user"
+        "the fleet's coordinator or another of its workers, for changes of the roster that this \
+         worker lacks, and which may stop this job"
     )]
     Entries,
     #[error(

@@ -211,14 +211,15 @@ impl Replica {
         self.history.state().adopted.len()
     }
 
-    /// Whether a bulletin lists this identity as ended by entries that could not be fetched.
-    pub fn is_ended_beyond_log(&self, key: Address) -> bool {
+    /// Whether entries that could not be fetched may forbid this identity's jobs. Any of them may
+    /// be a cancel or a pause, unless the coordinator has said that the log is whole.
+    pub fn is_doubted_beyond_log(&self, key: Address) -> bool {
         let is_listed = |summary: &Summary| {
             let mut people = self.roster().present(Kind::Person);
             let first = people.find(|it| it.1 == key).map_or(key, |it| it.0.addresses()[0]);
             summary.revocation_of(Aliases::new(key, first)) > Some(self.roster().version())
         };
-        self.beyond.values().any(is_listed)
+        self.beyond.values().any(|it| !self.is_current() || is_listed(it))
     }
 
     pub fn mark(&self) -> Mark {

@@ -34,13 +34,13 @@ impl<D: Disk> Worker<D> {
         grants.is_some_and(|grants| expiry::is_in_doubt(grants, task, self.moment()))
     }
 
-    /// Whether a part of the roster that this worker lacks may have ended the user's identity.
+    /// Whether a part of the roster that this worker lacks may forbid the user's jobs.
     pub(in crate::machine) fn may_have_ended(&self, user: &str) -> bool {
         let holder = || Some(self.state.grant_named(user)?.address);
         self.fleet
             .member
             .as_ref()
-            .is_some_and(|it| holder().is_some_and(|key| it.replica.is_ended_beyond_log(key)))
+            .is_some_and(|it| holder().is_some_and(|key| it.replica.is_doubted_beyond_log(key)))
     }
 
     pub(in crate::machine) fn has_expiring_grants(&self) -> bool {
