@@ -73,7 +73,8 @@ pub async fn rotate(dir: &Path, mut unconfirmed: impl FnMut(&str)) -> Result<Add
     let is_dropped = |worker: &mut Worker| fleets.iter().any(|it| it.has_removed(worker.address));
     let dropped = Vec::from_iter(workers.extract_if(.., is_dropped).map(|worker| (worker, true)));
     for (saved, is_removed) in old.unnamed_workers().into_iter().chain(dropped) {
-        if in_fleets.contains(&saved.address) {
+        let runs_no_job = fleets.iter().any(|it| it.is_shared_coordinator(saved.address));
+        if runs_no_job || in_fleets.contains(&saved.address) {
             continue;
         }
         removed.extend(is_removed.then_some(saved.address));

@@ -33,6 +33,12 @@ pub enum NoKeys {
     Unanswered,
 }
 
+struct Administered {
+    name: String,
+    worker: Address,
+    is_removed: bool,
+}
+
 /// Opens a recovery envelope. Anyone can seal one, so its keys must match the worker's address.
 pub fn unseal_recovery(owner: &Identity, worker: Address, envelope: &[u8]) -> Option<Identity> {
     let text = String::from_utf8(owner.unseal(PURPOSE, envelope).ok()?).ok()?;
@@ -56,7 +62,7 @@ impl Client {
     ) -> Result<Identity, NoKeys> {
         // A removed administrator is refused here as on the mirrors.
         if let Some(keys) = self.kept_keys(worker)
-            && self.administered().await.is_ok_and(|all| all.iter().any(|it| it.1 == worker))
+            && self.administered().await.is_ok_and(|all| all.iter().any(|it| it.worker == worker))
         {
             return Ok(keys);
         }
@@ -75,7 +81,7 @@ impl Client {
 
     /// Saves the sealed keys of every worker that this user administers. Call it before a rotation.
     pub async fn keep_backups(&self) -> Result<()> {
-        let keep = async |(name, worker): (String, Address)| {
+        let keep = async |Administered { name, worker, is_removed }| {
             self.locate_mirrors(worker).await;
             let mirrors = self.state().core.book().mirrors_of(worker);
             let own = self.home().identity();
@@ -87,6 +93,11 @@ impl Client {
                 }
                 Err(NoKeys::Absent) => Ok(()),
                 Err(_) if self.kept_keys(worker).is_some() => Ok(()),
+                // Its own mirrors may have gone with it, and a stolen key must still be replaced.
+                Err(why) if is_removed => {
+                    tracing::warn!("the new key cannot recover the removed worker {name}: {why}");
+                    Ok(())
+                }
                 Err(why) => Err(FleetError::NoBackup(name, why.to_string()).into()),
             }
         };
@@ -110,13 +121,19 @@ impl Client {
         left.fold(0, async |count, is_left| count + usize::from(is_left)).await
     }
 
-    /// The workers of which a fresh roster makes this user an administrator, with their names.
-    async fn administered(&self) -> Result<Vec<(String, Address)>> {
+    /// The workers of which a fresh roster makes this user an administrator.
+    async fn administered(&self) -> Result<Vec<Administered>> {
         let mut workers = Vec::new();
         for mut fleet in Fleet::all(self.home())? {
             fleet.read(BRIEF_PATIENCE).await?;
             if fleet.is_admin() {
-                workers.extend(fleet.workers().map(|(name, at)| (name.to_owned(), at)));
+                let present = fleet.workers().map(|it| (it, false));
+                let all = present.chain(fleet.removed_workers().map(|it| (it, true)));
+                workers.extend(all.map(|((name, worker), is_removed)| Administered {
+                    name: name.into(),
+                    worker,
+                    is_removed,
+                }));
             }
         }
         Ok(workers)

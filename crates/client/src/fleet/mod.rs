@@ -191,9 +191,21 @@ impl Fleet {
         let host = self.roster().appointment().and_then(|(_, it)| self.replica.user_of(it.host));
         let first = self.roster().coordinator().filter(|it| it.is_live() && it.address().is_none());
         let all = self.roster().present(Kind::Worker).chain(first.zip(host));
-        let hidden = Vec::from_iter(self.roster().shared_coordinators().map(|it| it.0.address()));
-        all.filter(move |it| !hidden.contains(&Some(it.1)))
+        all.filter(|it| !self.is_shared_coordinator(it.1))
             .map(|(worker, address)| (&*worker.name, address))
+    }
+
+    /// A census may still need their keys.
+    pub(crate) fn removed_workers(&self) -> impl Iterator<Item = (&str, Address)> {
+        let all = self.roster().parties(Kind::Worker);
+        all.filter(|(_, it)| !it.is_live())
+            .filter_map(|(_, it)| Some((&*it.name, it.address()?)))
+            .filter(|it| self.has_removed(it.1) && !self.is_shared_coordinator(it.1))
+    }
+
+    /// Whether three hosts run, or once ran, the coordinator under this address.
+    pub(crate) fn is_shared_coordinator(&self, address: Address) -> bool {
+        self.roster().shared_coordinators().any(|it| it.0.address() == Some(address))
     }
 
     pub(crate) fn has_removed(&self, worker: Address) -> bool {
