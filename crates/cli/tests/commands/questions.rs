@@ -173,7 +173,7 @@ fn a_new_token_keeps_the_other_settings_and_stays_with_its_relay() {
     };
     let ca = settings(&format!("--relay {} --ca ca.pem", lab.url))["ca"].clone();
     assert!(ca.is_string());
-    let with = |token| json!({ "version": 7, "relays": [lab.url], "token": token, "ca": ca });
+    let with = |token| json!({ "version": 8, "relays": [lab.url], "token": token, "ca": ca });
     assert_eq!(settings(&format!("--relay {} --token one", lab.url)), with("one"));
     let mut both = with("two");
     both["other_tokens"] = json!(["one"]);

@@ -5,6 +5,7 @@
 
 mod inputs;
 mod people;
+mod pool;
 mod work;
 
 use std::fs;
@@ -26,7 +27,8 @@ const V0_4: &str = "3df5ca70";
 /// The first to write format 5.
 const FORMAT_5: &str = "ddc48bfc";
 const V0_5: &str = "bc8a5821";
-const RELEASES: [&str; 7] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5];
+const V0_6: &str = "2180d0bf";
+const RELEASES: [&str; 8] = ["e8c15ad", V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6];
 /// The node's name. It listens elsewhere now.
 const SAVED_URL: &str = "ws://127.0.0.1:9499";
 
@@ -63,7 +65,7 @@ fn a_released_mirror_rebuilds_its_worker() {
 
 #[test]
 fn released_proofs_vouch_for_what_is_fetched_today() {
-    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["small", "failed", "large"] {
@@ -81,7 +83,7 @@ fn released_proofs_vouch_for_what_is_fetched_today() {
 
 #[test]
 fn a_request_that_a_release_left_unsent_is_sent_once() {
-    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_1, V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         let unsent = saved(&old, "unsent.json");
@@ -145,9 +147,9 @@ fn folders_keep_a_release_out_from_the_first_start() {
     eventually("the worker starts", || worker.stderr().contains("starting"));
     drop(worker);
     drop(start_relay(&old, listen));
-    assert_eq!(versions(), [7, 7]);
+    assert_eq!(versions(), [8, 8]);
     old.run("jobs").exits(0);
-    assert_eq!(saved(&old, "owner/relays.json")["version"], 7);
+    assert_eq!(saved(&old, "owner/relays.json")["version"], 8);
 
     // A release empties this folder before it reads the version.
     let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
@@ -182,6 +184,16 @@ fn unpack(release: &str) -> (Scratch, SocketAddr) {
         files.iter().filter(|it| old.path(it).exists()).for_each(|it| redirect(&old, it, listen));
     }
     (old, listen)
+}
+
+/// Turns every party's clock back, since requests last only 7 days.
+fn go_back_to(old: &mut Scratch, time: SystemTime) {
+    let back = SystemTime::now().duration_since(time).unwrap_or_default();
+    old.variables = vec![
+        ("LD_PRELOAD", crate::clocks::libfaketime()),
+        ("FAKETIME", format!("-{}", back.as_secs())),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+    ];
 }
 
 fn redirect(old: &Scratch, file: &str, to: SocketAddr) {
@@ -243,6 +255,16 @@ fn expect_the_same_jobs(old: &Scratch) {
 
 fn saved(old: &Scratch, name: &str) -> Value {
     old.read(name).parse().unwrap()
+}
+
+fn jobs(lines: &str) -> impl Iterator<Item = Value> {
+    lines.lines().map(|line| line.parse().unwrap())
+}
+
+fn outcome_digests(lines: &str) -> Vec<String> {
+    let mut all = Vec::from_iter(jobs(lines).map(|job| job["outcome_digest"].to_string()));
+    all.sort();
+    all
 }
 
 /// What does not change with the date, as an unsent request does.

@@ -14,7 +14,7 @@ use sealrun_storage::{
 pub(super) const FILE: &str = "marks";
 /// Stands for the worker's whole folder. Raise it with any change that an earlier release would
 /// misread: it takes an entry that it cannot parse for damage, but stops at this.
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct Marks {

@@ -137,12 +137,13 @@ fn earlier_marks_are_raised_at_opening_and_later_ones_stop_the_worker() {
         let marks = disk.read("marks").unwrap();
         (opened.err(), marks[0], marks[2])
     };
-    assert!(matches!(open_from(1), (None, 7, 7)));
-    assert!(matches!(open_from(2), (None, 7, 7)));
-    assert!(matches!(open_from(4), (None, 7, 7)));
-    assert!(matches!(open_from(5), (None, 7, 7)));
-    assert!(matches!(open_from(6), (None, 7, 7)));
-    assert!(matches!(open_from(8), (Some(Error::Version(8)), 8, 7)));
+    assert!(matches!(open_from(1), (None, 8, 7)));
+    assert!(matches!(open_from(2), (None, 8, 7)));
+    assert!(matches!(open_from(4), (None, 8, 7)));
+    assert!(matches!(open_from(5), (None, 8, 7)));
+    assert!(matches!(open_from(6), (None, 8, 7)));
+    assert!(matches!(open_from(7), (None, 8, 7)));
+    assert!(matches!(open_from(9), (Some(Error::Version(9)), 9, 7)));
 }
 
 #[test]

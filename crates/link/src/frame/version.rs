@@ -9,7 +9,7 @@ use std::fmt;
 
 /// Raise it in a release whose additions a later one may come to rely on. It says nothing of what
 /// is stored.
-pub const VERSION: Version = Version(6);
+pub const VERSION: Version = Version(7);
 /// Raising this shuts out every program before it, so it never passes the last release's version.
 pub const OLDEST: Version = Version(5);
 pub const RELEASE: Release = Release([

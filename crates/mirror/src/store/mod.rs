@@ -37,7 +37,7 @@ use std::{collections::BTreeMap, io};
 const CHECKPOINT: &str = "checkpoint";
 /// Stands for the mirror's whole folder. Raise it with any change that an earlier release would
 /// misread: it takes a record that it cannot parse for damage, but stops at this.
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 /// Checkpoints take at most this share of all that is written.
 const CHECKPOINT_SHARE: u64 = 16;
 /// Small enough to stay in the processor's cache until it is written.

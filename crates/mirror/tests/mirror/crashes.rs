@@ -197,9 +197,9 @@ fn an_earlier_checkpoint_is_raised_before_any_record_and_a_later_one_stops_the_m
     rig.disk.set_capacity(None);
     rig.pass(Duration::from_secs(20)).unwrap();
     rig.state(0);
-    assert_eq!(version(&mut rig), 7);
+    assert_eq!(version(&mut rig), 8);
     assert_eq!(rig.call(0, append(1, false), &chain.data(2, 2)), Answer::Appended(chain.at(2)));
 
-    set_version(&rig, 8);
-    assert!(matches!(rig.reopen(), Err(Error::Version(8))));
+    set_version(&rig, 9);
+    assert!(matches!(rig.reopen(), Err(Error::Version(9))));
 }

@@ -3,8 +3,8 @@
 use std::fs;
 
 use super::{
-    FORMAT_5, V0_2, V0_3, V0_4, V0_5, redirect, saved, second_laptop, start_fleet, start_relay,
-    start_worker, unpack,
+    FORMAT_5, V0_2, V0_3, V0_4, V0_5, V0_6, redirect, saved, second_laptop, start_fleet,
+    start_relay, start_worker, unpack,
 };
 use crate::harness::Scratch;
 
@@ -12,7 +12,7 @@ const SIZES: [(&str, usize); 2] = [("small", 5000), ("large", 100_000)];
 
 #[test]
 fn uncollected_results_are_still_owed_and_deleted_ones_stay_deleted() {
-    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         old.run("wait lab/queued").exits(0);
@@ -47,7 +47,7 @@ fn the_mirror_alone_serves_uncollected_results_once_the_worker_has_given_it_a_po
 
 #[test]
 fn the_mirror_alone_serves_what_later_releases_left_uncollected() {
-    for release in [V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let _relay = start_relay(&old, listen);
         for (size, bytes) in SIZES {
@@ -59,7 +59,7 @@ fn the_mirror_alone_serves_what_later_releases_left_uncollected() {
 
 #[test]
 fn a_replaced_identity_stays_out_and_its_heir_keeps_its_jobs_and_limits() {
-    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         old.run_as("bob", "run lab script 'text=echo before' --key before")
@@ -73,7 +73,7 @@ fn a_replaced_identity_stays_out_and_its_heir_keeps_its_jobs_and_limits() {
 
 #[test]
 fn a_number_that_was_spent_in_one_spelling_is_spent_in_both() {
-    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let (_relay, _worker) = (start_relay(&old, listen), start_worker(&old));
         for key in ["40117", "40117.0", "40118", "40118.0"] {
@@ -85,7 +85,7 @@ fn a_number_that_was_spent_in_one_spelling_is_spent_in_both() {
 
 #[test]
 fn a_fleet_keeps_its_administrators_its_groups_and_its_revocation() {
-    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let _relay = start_relay(&old, listen);
         expect_eve_to_read_nothing(&old);
@@ -101,7 +101,7 @@ fn a_fleet_keeps_its_administrators_its_groups_and_its_revocation() {
 
 #[test]
 fn a_fleets_worker_is_rebuilt_with_its_revocation() {
-    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5] {
+    for release in [V0_2, V0_3, V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let _relay = start_relay(&old, listen);
         fs::remove_dir_all(old.path("seq")).unwrap();

@@ -2,27 +2,25 @@
 
 use std::time::SystemTime;
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::{FORMAT_5, V0_4, V0_5, start_fleet, start_relay, unpack};
+use super::{FORMAT_5, V0_4, V0_5, V0_6, jobs, outcome_digests, start_fleet, start_relay, unpack};
 use crate::harness::{Scratch, eventually};
 
 #[test]
 fn its_sheets_are_resumed_with_or_without_keys() {
-    [V0_4, FORMAT_5, V0_5].into_iter().for_each(resume_sheets);
+    [V0_4, FORMAT_5, V0_5, V0_6].into_iter().for_each(resume_sheets);
 }
 
 fn resume_sheets(release: &str) {
     let (old, listen) = unpack(release);
     let (_relay, _worker) = (start_relay(&old, listen), old.spawn("worker run --dir pcr"));
-    let digests = |lines: &str| {
-        let mut all = Vec::from_iter(jobs(lines).map(|job| job["outcome_digest"].to_string()));
-        all.sort();
-        all
-    };
     for sheet in ["keyed", "keyless"] {
         let again = old.run_as("sam", &format!("batch {sheet}.csv --worker pcr --task script"));
-        assert_eq!(digests(&again.exits(0).stdout), digests(&old.read(&format!("{sheet}.jsonl"))));
+        assert_eq!(
+            outcome_digests(&again.exits(0).stdout),
+            outcome_digests(&old.read(&format!("{sheet}.jsonl")))
+        );
     }
 }
 
@@ -75,7 +73,7 @@ fn so_do_those_of_a_worker_that_stays_off() {
 }
 
 fn in_each_fleet(check: fn(&Scratch)) {
-    for release in [V0_4, FORMAT_5, V0_5] {
+    for release in [V0_4, FORMAT_5, V0_5, V0_6] {
         let (old, listen) = unpack(release);
         let _relay = start_relay(&old, listen);
         let _workers = start_fleet(&old);
@@ -90,8 +88,4 @@ fn name_the_coordinator(old: &Scratch, worker: &str) {
     old.run_as("admin", &format!("fleet status {worker} --wait 80s")).exits(0);
     old.run_as("admin", &format!("fleet coordinator {worker}")).exits(0);
     old.run_as("deputy", "fleet status").exits(0);
-}
-
-fn jobs(lines: &str) -> impl Iterator<Item = Value> {
-    lines.lines().map(|line| line.parse().unwrap())
 }
