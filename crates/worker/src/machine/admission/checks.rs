@@ -37,6 +37,10 @@ impl<D: Disk> Worker<D> {
             {
                 Decision::NotNow(Wait::Busy)
             }
+            // The machine that rebuilds a worker's folder need not be the one that runs it.
+            Err((Reason::DoesNotFit, _)) if self.settings.is_recovery() => {
+                Decision::NotNow(Wait::Draining)
+            }
             Err((reason, why)) => Decision::Settle(Verdict::Refused(reason, why)),
             Ok(task) => match self.obstacle(request, grant).filter(|_| !cancel) {
                 Some(why) => Decision::NotNow(why),
