@@ -55,12 +55,14 @@ pub struct Fitted {
     pub problems: Vec<Problem>,
     /// Whether each job's task needs a key.
     are_reagents: Vec<bool>,
+    /// The rows that their workers would refuse too, so that none can start even if it is sent.
+    pub misfits: HashSet<usize>,
 }
 
 impl Fitted {
     /// Compares the rows' keys, if nothing else is wrong.
     pub fn finish(self) -> Result<Checked, Vec<Problem>> {
-        let Self { mut checked, mut problems, are_reagents } = self;
+        let Self { mut checked, mut problems, are_reagents, .. } = self;
         if problems.is_empty() {
             (problems, checked.repeats) = repeated_keys(&checked.jobs, &are_reagents);
             checked.unless_spent.extend(refused_keys(&checked.jobs, &are_reagents));
@@ -88,9 +90,9 @@ pub fn fit(rows: Vec<Row>, catalogue: &Catalogue, columns: &Columns, dir: &Path)
     let headings = headings.into_iter().cloned().collect();
     let mut checker =
         Checker { columns, dir, headings, checked, problems, has_decimal_commas, pointed };
-    let mut are_reagents = Vec::new();
+    let (mut are_reagents, mut misfits) = (Vec::new(), HashSet::new());
     for row in rows {
-        let known = &catalogue[&row.worker];
+        let (known, earlier) = (&catalogue[&row.worker], checker.problems.len());
         let task = find_task(&row.worker, known, &row.task).map(|(_, task)| task);
         let problem = |(column, why)| Problem::in_cell(row.number, column, why);
         let task = task.map_err(|it| checker.problems.push(problem(it))).ok();
@@ -106,6 +108,11 @@ pub fn fit(rows: Vec<Row>, catalogue: &Catalogue, columns: &Columns, dir: &Path)
                 (cells.flatten().collect(), row.priority)
             }
         };
+        match task {
+            Some(_) if checker.problems.len() == earlier => {}
+            Some(task) => _ = check_params(&params, task, |_, _| _ = misfits.insert(row.number)),
+            None => _ = misfits.insert(row.number),
+        }
         if row.is_key_missing {
             let why = "it comes from a cell such as NA, which programs write for an empty \
                        one; fill or empty that cell, unless this row has run before";
@@ -132,7 +139,7 @@ pub fn fit(rows: Vec<Row>, catalogue: &Catalogue, columns: &Columns, dir: &Path)
     }
     let Checker { checked, mut problems, has_decimal_commas, pointed, .. } = checker;
     problems.extend(pointed.into_iter().filter(|_| has_decimal_commas));
-    Fitted { checked, problems, are_reagents }
+    Fitted { checked, problems, are_reagents, misfits }
 }
 
 /// Like [`fit`], for a program's values. Those are sent as they are, since another spelling would give
@@ -148,7 +155,7 @@ pub fn fit_specs(specs: &[Spec], catalogue: &Catalogue) -> Fitted {
         let mut values = spec.params.clone();
         if let Some(task) = task {
             fitted.problems.extend(check_key(row, spec.key.as_deref(), task));
-            values = check_spec(spec, task, |name, why| {
+            values = check_params(&spec.params, task, |name, why| {
                 fitted.problems.push(Problem::in_cell(row, name, why))
             });
         }
@@ -161,13 +168,14 @@ pub fn fit_specs(specs: &[Spec], catalogue: &Catalogue) -> Fitted {
         fitted.checked.jobs.push(job);
         fitted.are_reagents.push(task.is_some_and(|it| it.require_key));
     }
+    fitted.misfits = fitted.problems.iter().filter_map(|it| it.row).collect();
     fitted
 }
 
-/// Returns its values in a sheet's spelling.
-fn check_spec(spec: &Spec, task: &TaskInfo, mut report: impl FnMut(&str, String)) -> Params {
+/// Reports what a worker would refuse. Returns the values in a sheet's spelling.
+fn check_params(params: &Params, task: &TaskInfo, mut report: impl FnMut(&str, String)) -> Params {
     let mut values = Params::new();
-    for (name, value) in &spec.params {
+    for (name, value) in params {
         let Some(param) = task.params.iter().find(|it| it.name == name_of(name)) else {
             let names = listed(task.params.iter().map(|param| &param.name));
             report(name, format!("the task {} has no such parameter; it has {names}", task.name));
@@ -308,6 +316,12 @@ impl Checker<'_> {
                 task.name
             );
             report(heading, why);
+            // The task may have had such a parameter when the row ran.
+            let cell = row.cells.iter().find(|it| it.heading == *heading);
+            let value = cell.and_then(|it| it.value.clone().ok());
+            params.extend(
+                value.filter(|_| !columns.may_skip(heading)).map(|it| (heading.clone(), it)),
+            );
         }
         for param in unset.iter().filter(|param| is_needed(param)) {
             report(&param.name, format!("the task {} needs a value here", task.name));

@@ -1,7 +1,8 @@
 //! The check that every sheet passes before it is sent, from the command line, Python or `serve`.
 //!
-//! A row's problem counts only while its key is unspent. The lab may have edited its task since it ran,
-//! and a user who is told that nothing was sent would take its reagent for unused.
+//! A row that does not fit its task is no problem once its key is spent. The lab may have edited the task
+//! since it ran, and a user who is told that nothing was sent would take its reagent for unused. Such a
+//! row cannot start even if its key proves to be free, as its worker would refuse it.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -11,15 +12,16 @@ use sealrun_client::{Client, Spec};
 use super::check::{Fitted, fit, fit_specs};
 use super::{Catalogue, Checked, Columns, Job, Problem, Row};
 
-/// See [`check`](super::check()).
+/// See [`check`](super::check()). `may_respend` says that the command can give a spent key a new job.
 pub async fn check_rows(
     client: &Client,
     rows: Vec<Row>,
     catalogue: &Catalogue,
     columns: &Columns,
     dir: &Path,
+    may_respend: bool,
 ) -> Result<Checked, Vec<Problem>> {
-    unless_spent(client, fit(rows, catalogue, columns, dir)).await
+    unless_spent(client, fit(rows, catalogue, columns, dir), may_respend).await
 }
 
 /// Each job keeps its spec's values, as they are spelt.
@@ -28,11 +30,16 @@ pub async fn check_specs(
     specs: &[Spec],
     catalogue: &Catalogue,
 ) -> Result<Checked, Vec<Problem>> {
-    unless_spent(client, fit_specs(specs, catalogue)).await
+    let may_respend = specs.iter().any(|it| it.replace.is_some() || it.again && it.key.is_some());
+    unless_spent(client, fit_specs(specs, catalogue), may_respend).await
 }
 
-async fn unless_spent(client: &Client, mut fitted: Fitted) -> Result<Checked, Vec<Problem>> {
-    if let Some(mut keys) = keys_of_problems(&fitted) {
+async fn unless_spent(
+    client: &Client,
+    mut fitted: Fitted,
+    may_respend: bool,
+) -> Result<Checked, Vec<Problem>> {
+    if let Some(mut keys) = keys_of_problems(&fitted).filter(|_| !may_respend) {
         // A sheet with a mistake in every row needs only one question.
         let rest = keys.split_off(keys.len().min(1));
         if are_all_spent(client, keys).await && are_all_spent(client, rest).await {
@@ -60,10 +67,13 @@ async fn unless_spent(client: &Client, mut fitted: Fitted) -> Result<Checked, Ve
     if problems.is_empty() { Ok(checked) } else { Err(problems) }
 }
 
-/// `None` unless each problem is in a row with a key.
-fn keys_of_problems(Fitted { checked, problems, .. }: &Fitted) -> Option<Vec<(String, String)>> {
+/// `None` unless each problem is in a misfit with a key.
+fn keys_of_problems(
+    Fitted { checked, problems, misfits, .. }: &Fitted,
+) -> Option<Vec<(String, String)>> {
     let rows = BTreeSet::from_iter(problems.iter().map(|it| it.row));
     let faulty = checked.jobs.iter().filter(|job| rows.contains(&Some(job.row)));
+    let faulty = faulty.filter(|job| misfits.contains(&job.row));
     let jobs = HashMap::<_, _>::from_iter(faulty.map(|job| (job.row, job)));
     rows.into_iter().map(|row| key_of(jobs.get(&row?)?)).collect()
 }

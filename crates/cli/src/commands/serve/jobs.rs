@@ -90,7 +90,7 @@ pub async fn submit(
     Json(line): Json<Box<RawValue>>,
 ) -> Answer<(StatusCode, Json<Job>)> {
     let (client, Sending { wait, leave, again }) = (server.client.clone(), sending);
-    let spec = Spec { leave, again, ..spec_of(&client, &line).await? };
+    let spec = Spec { leave, again, ..spec_of(&client, &line, again).await? };
     // Tasks of their own go on when the caller hangs up, as a waiting command would.
     let saved = tokio::spawn(async move {
         let id = explained(&client, client.submit(spec).await).await?;
@@ -191,7 +191,7 @@ pub async fn workers(server: State) -> Json<Vec<Worker>> {
 }
 
 /// It passes the checks of a sheet's row.
-async fn spec_of(client: &Client, line: &RawValue) -> Result<Spec> {
+async fn spec_of(client: &Client, line: &RawValue, again: bool) -> Result<Spec> {
     let bad = |problems: Vec<sheet::Problem>| {
         let explain = |it: &sheet::Problem| sheet::Problem { row: None, ..it.clone() }.to_string();
         coded("bad_sheet", anyhow!(Vec::from_iter(problems.iter().map(explain)).join("; ")))
@@ -209,7 +209,7 @@ async fn spec_of(client: &Client, line: &RawValue) -> Result<Spec> {
         return Err(coded("not_allowed", anyhow!(names::not_allowed(client, address))));
     }
     let catalogue = [(row.worker.clone(), Ok(Known { address, tasks }))].into();
-    let checked = sheet::check_rows(client, rows, &catalogue, &columns, ".".as_ref()).await;
+    let checked = sheet::check_rows(client, rows, &catalogue, &columns, ".".as_ref(), again).await;
     let mut checked = checked.map_err(bad)?;
     let sheet::Job { worker, task, params, key, priority, .. } = checked.jobs.swap_remove(0);
     Ok(Spec {
