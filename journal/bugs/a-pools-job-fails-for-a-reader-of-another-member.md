@@ -6,8 +6,9 @@
 
 **Cause.** The member judged the readers again, by its own users.
 
-**Fix.** It leaves out each reader that it would have refused. Recording the name unchecked would share the job with whoever gets that name there.
+**Fix.** A name that it would have refused now stands for the fleet's person of that name, who can read the child once they have a grant there. Recording the bare name would share the job
+with any local user who has or gets it. The first fix left such readers out, and another model showed that the later grant which the guide advises then never helped.
 
-**Cost.** Such a reader has the outcome and a small result from the pool, but cannot fetch a large one from that member, even after a later grant.
+**Cost.** A member's policy has 9 more bytes for each of the fleet's people with a grant there.
 
-**Test.** `pools/a-pools-job-fails-for-a-reader-of-another-member`.
+**Tests.** `a-pools-job-fails-for-a-reader-of-another-member` and `a-pools-reader-never-gets-the-result-once-granted-on-its-member`, in `pools/`.

@@ -134,6 +134,11 @@ pub fn as_requested(reader: &Reader) -> Reader {
     }
 }
 
+/// A group that only the fleet's person of this name is in, whatever they are called here. No other has such a name.
+pub fn group_of_one(person: &str) -> String {
+    format!("\0{person}")
+}
+
 impl Record {
     pub fn older(name: &str, entries: Option<Vec<FactId>>) -> Self {
         Self::Older(Hash::of(name.as_bytes()), entries)
@@ -262,7 +267,18 @@ impl Saved {
 
     /// The names under which a group's members have their grants here.
     pub fn members(&self, group: &str) -> impl Iterator<Item = &str> {
-        self.memberships().filter(move |it| it.0 == group).map(|(_, name)| name)
+        let people = group.starts_with(&group_of_one("")).then(|| self.groups_of_one());
+        let all = self.memberships().chain(people.into_iter().flatten());
+        all.filter(move |it| it.0 == group).map(|(_, name)| name)
+    }
+
+    /// Like [`Self::memberships`], for each [`group_of_one`] in the fleet that the worker is in.
+    pub fn groups_of_one(&self) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+        self.open_accounts().filter_map(|(&(fleet, id), account)| {
+            let has_left = self.left.get(&fleet).is_some_and(Option::is_some);
+            let group = group_of_one(&self.roster(fleet).filter(|_| !has_left)?.party(id)?.name);
+            Some((self.full_name(fleet, &group).into_owned().into(), &*account.name))
+        })
     }
 
     /// Each group's [full name](Self::full_name), with the name of one of its members.

@@ -238,7 +238,10 @@ impl<D: Disk> Worker<D> {
         for grant in self.state.live_grants() {
             readers.insert(grant.address, self.audience(&Reader::Person(grant.name.clone())));
         }
-        for (group, name) in self.state.fleet.memberships() {
+        // Only a child is shared with a group of one.
+        let people =
+            self.state.fleet.groups_of_one().take_while(|_| !self.state.pools.children.is_empty());
+        for (group, name) in self.state.fleet.memberships().chain(people) {
             if let Some(grant) = self.state.grant_named(name) {
                 readers.insert(grant.address, self.audience(&Reader::Group(group.into())));
             }

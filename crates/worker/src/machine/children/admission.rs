@@ -3,6 +3,7 @@
 
 use super::{HANDED_BACK, not_in_pools};
 use crate::{
+    fleet::group_of_one,
     machine::{Mode, Result, Worker, admission::Decision, sessions::Caller},
     state::{
         Phase,
@@ -11,7 +12,7 @@ use crate::{
     },
 };
 use sealrun_protocol::{
-    Address, GrantId, Hash, JobId,
+    Address, GrantId, Hash, JobId, Reader,
     fleet::{Kind, Roster},
     job::{KeyScope, Reason, Request, Verdict},
     pool::{Child, Work},
@@ -122,15 +123,20 @@ impl<D: Disk> Worker<D> {
             grant.ok_or_else(|| denied("the identity that signed it has no grant there"))?;
         let (signed, request) = verified.into_parts();
         let mut request = child.as_own(request, grant.id);
-        // The others read it in the pool. Here such a name is nobody's, or somebody else's.
-        if let Some(readers) = &mut request.readers {
-            readers.retain(|it| self.check_reader(request.user, it).is_ok());
+        // The pool's user of that name may have no name here yet, or another.
+        for reader in request.readers.iter_mut().flatten() {
+            if let Reader::Person(name) = &*reader
+                && self.check_reader(request.user, reader).is_err()
+            {
+                *reader = Reader::Group(group_of_one(name));
+            }
         }
-        // The pool has judged its key, its large inputs and its sources.
+        // The pool has judged its key, its readers, its large inputs and its sources.
         let mut own = request.clone();
         own.spell_out();
         let inputs = own.inputs.take_if(|it| it.is_inline());
-        match self.judge(&Request { key: None, inputs, sources: None, ..own }, grant, false) {
+        let own = Request { key: None, readers: None, inputs, sources: None, ..own };
+        match self.judge(&own, grant, false) {
             Decision::Accept { task } if task == work.definition => Ok((signed, request, task)),
             Decision::Settle(Verdict::Refused(reason, why)) => Err((reason, why)),
             // Where a user would wait, the pool tries another member.

@@ -103,8 +103,11 @@ impl Pools {
         let readied = join_all(owing.iter().map(|it| it.obey(&Command::Reread))).await;
         let orders = std::mem::take(&mut self.orders).borrow().clone();
         let own = orders.iter().filter(|(dir, it)| is_own(dir, it));
-        let stops =
-            own.map(|(dir, it)| stop(dir, if it.is_removed { RunningTasks::Leave } else { tasks }));
+        // One that was given up owes no proof, and may never have been set up here.
+        let stops = own.map(async |(dir, it)| match it.is_removed {
+            true => stop(dir, RunningTasks::Leave).await.or(Ok(())),
+            false => stop(dir, tasks).await,
+        });
         let stopped = join_all(stops).await;
         readied.into_iter().map(|it| it.map(drop)).chain(stopped).collect()
     }
