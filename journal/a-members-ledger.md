@@ -13,5 +13,6 @@
 The entry has the key's usual hash, so every check of a reagent finds it. Its name is the user's with a mark, so it is nobody's own, but a conflict can name its user and
 `forget-keys` can find it. The child's ID stands where the key's letter case would.
 
-A child that ended unstarted holds nothing, since the job may have moved, or its user may be sent to this very worker. Its entry goes with its record. The others stay for
+A child that ended unstarted holds nothing, since the job may have moved, or its user may be sent to this very worker. Its entry goes with its record.
+Nor does one that still waits, since it never starts as a reagent. The first version counted that, and another model showed that its key was then spent in the fleet for good. The others stay for
 good. They do not count against `max_keys`, or a pool's sweeps could shut an instrument's own reagents out. The pool's own limit bounds them.

@@ -48,7 +48,7 @@ pub struct KeyUse {
     replaced: Vec<JobId>,
     pub(super) entry: Match,
     accepted_ms: Option<u64>,
-    /// It is a child that has ended unstarted, so its pool alone knows what became of the key.
+    /// It is a child that has not started, and as a reagent never would. Its pool alone answers for the key.
     is_void: bool,
 }
 
@@ -547,8 +547,11 @@ impl<D: Disk> Worker<D> {
                 let known = self.state.jobs[&job];
                 let accepted = self.accepted(job, known)?;
                 let is_void = accepted.child.is_some()
-                    && known.phase == Phase::Ended
-                    && self.ending(job, known)?.summary.started == Some(false);
+                    && match known.phase {
+                        Phase::Accepted => true,
+                        Phase::Ended => self.ending(job, known)?.summary.started == Some(false),
+                        _ => false,
+                    };
                 let work = Work::of(&accepted, &self.config.tasks)?;
                 let accepted_ms = self.time_if_once_keyed(&accepted, work.task())?;
                 let replaced = accepted.replaced.unwrap_or_default();

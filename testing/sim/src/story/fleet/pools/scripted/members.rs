@@ -33,6 +33,17 @@ fn a_former_member_counts_only_the_keys_that_it_ran_for_its_pool() -> Told {
 }
 
 #[test]
+fn a_child_that_only_waits_holds_no_reagent() -> Told {
+    let mut pool = PoolStory::with_only(FIRST)?;
+    pool.queue_on_first(Some("Q"))?;
+    pool.world().switch_off(POOL);
+    pool.redefine(FIRST, "tasks.quick = {", "tasks.quick = { require_key = true,");
+    let forget = Command::ForgetKeys { name: "ada".into(), keys: vec!["Q".into()] };
+    assert_eq!(pool.ask(FIRST, forget)?["forgotten"], 0);
+    Ok(())
+}
+
+#[test]
 fn a_fleets_cancel_finds_a_child_by_its_jobs_id() -> Told {
     for has_arrived in [true, false] {
         let mut pool = PoolStory::with_only(FIRST)?;
