@@ -14,13 +14,18 @@ def case_the_user_follows_the_advice():
         if CONTROL:
             rig.job("cancel", "cpu/A", "--wait", "60s")
         config, header = rig.dir / "ws0/worker.toml", "[tasks.spend]\n"
-        config.write_text(config.read_text().replace(header, f'{header}require_key = true\ntimeout = "48h"\n'))
+        config.write_text(
+            config.read_text().replace(header, f'{header}require_key = true\ntimeout = "48h"\n')
+        )
         rig.cli("worker", "reload", "--dir", "ws0", "--force")
         rig.let_end("direct")
         first = rig.job("wait", "cpu/A", "--wait", "60s")
         expect_set_up(first["started"] is False, f"the pool's job is {first}")
         job = rig.job("run", "ws0", "spend", "tag=A", "--key", "A", "--wait", "60s")
-        need(job["state"] == "succeeded", f"A has started {rig.starts()['A']} times, and is {job['state']}: {job['note']}")
+        need(
+            job["state"] == "succeeded",
+            f"A has started {rig.starts()['A']} times, and is {job['state']}: {job['note']}",
+        )
 
 
 main(globals())

@@ -19,8 +19,14 @@ def case_a_later_grant_lets_the_reader_fetch():
             rig.cli(*grant)
         rig.cli("worker", "pause", "--dir", "ws1")
         job = rig.job("run", "cpu", "spend", "tag=A", "bytes=3000000", "--reader", "bob", "--wait", "60s")
-        need((job["state"], job["ran_on"]) == ("succeeded", "ws0"), f"the job is {job['state']}: {job.get('note')}")
-        need(job["job"] in rig.cli("jobs", "--worker", "cpu", "--shared", user="bob").stdout, "it is not shared")
+        need(
+            (job["state"], job["ran_on"]) == ("succeeded", "ws0"),
+            f"the job is {job['state']}: {job.get('note')}",
+        )
+        need(
+            job["job"] in rig.cli("jobs", "--worker", "cpu", "--shared", user="bob").stdout,
+            "it is not shared",
+        )
         if not CONTROL:
             rig.cli(*grant)
         got = rig.cli("fetch", job["job"], "--out", "got", "--wait", "30s", user="bob", ok=False)
