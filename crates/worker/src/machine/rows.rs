@@ -2,7 +2,7 @@
 
 use super::{
     Result, Worker, admission::clip, commits::Step, ending::MAY_HAVE_ENDED, lookup::Work,
-    sessions::Caller,
+    scheduler::Stage, sessions::Caller,
 };
 use crate::state::{
     Job, Phase,
@@ -64,7 +64,9 @@ impl<D: Disk> Worker<D> {
                 let rival = rerun.or(own.filter(|it| it.ids.step.is_some() && is_later(it)));
                 return Ok(rival.map(|it| conflict(&it, OTHER_RERUN)));
             }
-            (Rule::Retry(_), Some(old)) if !self.may_retry(old, grant)? => {
+            (Rule::Retry(_), Some(old))
+                if !self.may_retry(old, grant)? && self.superseded(request, grant)?.is_none() =>
+            {
                 let why = if request.sources.is_some() { NO_FAILED_STEP } else { NO_FAILURE };
                 return Ok(Some(Verdict::Conflict(old, Some(why.into()))));
             }
@@ -81,13 +83,28 @@ impl<D: Disk> Worker<D> {
         let Some(found) = answering else { return Ok(None) };
         let is_open = self.state.jobs.get(&found.job).is_some_and(|it| !it.phase.is_final());
         // A cancel stops the row's job, whichever sources its sender knows of.
-        if !(found.has_any_of(contents) || is_cancel && is_open || self.repeats(request, &found)?) {
+        if !(found.has_any_of(contents)
+            || is_cancel && is_open
+            || self.repeats(request, found.job)?)
+        {
             return Ok(Some(conflict(&found, OTHER_SOURCES)));
         }
         Ok(Some(match self.reader_change(request, found.job)? {
             None => Verdict::Alias(found.job),
             why => Verdict::Conflict(found.job, why),
         }))
+    }
+
+    /// The job that a step retries, if that still waits for other sources. It may have yet to hear that
+    /// one has failed, as when both were left, and it ends unstarted as the step is accepted.
+    pub(super) fn superseded(&mut self, request: &Request, grant: &Grant) -> Result<Option<JobId>> {
+        let is_step = request.key.is_none() && request.row.is_some() && request.sources.is_some();
+        let Some(old) = request.retried().filter(|_| is_step) else { return Ok(None) };
+        let old = self.original(old)?;
+        let waits =
+            self.scheduler.get(&old).is_some_and(|it| matches!(it.stage(), Stage::Awaiting));
+        let is_own = self.state.job_of(grant.address, &old).is_some();
+        Ok((waits && is_own && !self.repeats(request, old)?).then_some(old))
     }
 
     /// What must be committed together with a request's acceptance.
@@ -188,9 +205,9 @@ impl<D: Disk> Worker<D> {
     }
 
     /// Whether a step has the content of its row's job, once each alias among their sources is resolved.
-    fn repeats(&mut self, request: &Request, found: &RowJob) -> Result<bool> {
-        let Some(&known) = self.state.jobs.get(&found.job) else { return Ok(false) };
-        let first: Request = codec::decode(&self.accepted(found.job, known)?.request.body)?;
+    fn repeats(&mut self, request: &Request, job: JobId) -> Result<bool> {
+        let Some(&known) = self.state.jobs.get(&job) else { return Ok(false) };
+        let first: Request = codec::decode(&self.accepted(job, known)?.request.body)?;
         let (own, theirs) = (self.resolved(request.clone())?, self.resolved(first)?);
         Ok(self.contents(&own).iter().any(|it| self.contents(&theirs).contains(it)))
     }

@@ -223,7 +223,7 @@ fn with_sources() -> (Bench, [JobId; 3]) {
 fn a_step_with_other_sources_gets_a_job_only_by_naming_its_last() {
     let (mut bench, [a, b, c]) = with_sources();
     let first = bench.step(1, Rule::First, a).unwrap();
-    for rule in [Rule::First, Rule::Own, Rule::Resume, Rule::Retry(first)] {
+    for rule in [Rule::First, Rule::Own, Rule::Resume] {
         assert_eq!(bench.step(1, rule, b), Err(first));
     }
     bench.stop(first);
@@ -235,6 +235,16 @@ fn a_step_with_other_sources_gets_a_job_only_by_naming_its_last() {
         assert_eq!(bench.step(sheet, Rule::Retry(first), c), Err(second));
     }
     assert_eq!(bench.step(1, Rule::Own, a), Err(second));
+}
+
+#[test]
+fn a_steps_retry_takes_the_place_of_a_job_that_waits_for_other_sources() {
+    let (mut bench, [a, b, _]) = with_sources();
+    let first = bench.step(1, Rule::First, a).unwrap();
+    assert_eq!(bench.step(1, Rule::Retry(first), a), Err(first));
+    let second = bench.step(1, Rule::Retry(first), b).unwrap();
+    assert_ne!(second, first);
+    assert_eq!(bench.ending(first), (State::Cancelled, Some(false)));
 }
 
 #[test]

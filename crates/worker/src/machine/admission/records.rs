@@ -118,12 +118,18 @@ impl<D: Disk> Worker<D> {
         let held = grant.as_ref().and_then(|grant| self.held_keys(grant, &request).pop());
         let held = held.filter(|_| !cancel || key.is_some());
         let row = grant.as_ref().and_then(|grant| self.row_record(job, &request, grant));
+        let superseded = grant.as_ref().map(|it| self.superseded(&request, it)).transpose()?;
         let signer = self.executor.signer_of(&request);
         let (signed, request) = request.into_parts();
         self.uploads.take(job);
         let bytes = signed.body.len();
         if cancel || held.is_some() || row.is_some() {
             // A crash between the two records would run a job that was never checked.
+            self.reserve(bytes + 4096)?;
+        }
+        // This comes first, so that no crash leaves both to run.
+        if let Some(old) = superseded.flatten() {
+            self.cancel(old, "its user has sent this step again, with other sources")?;
             self.reserve(bytes + 4096)?;
         }
         let plain = self.acceptance(head, signed, &request, task);
