@@ -7,7 +7,7 @@ of a left request, or a job that has since been replaced. [Steps then ran twice]
 |---|---|
 | Resolve aliases before comparing | Too narrow. Aliases expire, other workers' are unknown, and a replaced source is no alias. It is kept only to turn a conflict into an alias. |
 | Let the worker retry by the row's name | A second machine would retry the first one's retry. |
-| Answer a retry with any later job of the row | One plate would get another's control. Only the request's own sheet, and that of the job which it names, may answer. |
+| Answer a retry with any later job of the row | One plate would get another's control. Only the request's own sheet, and that of the job which it names, may answer, [except for a step's new sources](bugs/a-plain-repeat-runs-a-step-again-that-succeeded-in-a-grown-sheet.md). |
 | Make other sources a conflict, unless the request names the row's job | Chosen. Whatever a home has missed, the worst outcome is a conflict that names the job. |
 
 The home must then name the job itself when a step's source has been replaced. It does so in `Core::plan`, as a retry, which the worker refuses for a success. Sending

@@ -272,6 +272,19 @@ fn an_edited_sheets_retry_gets_the_later_job_of_the_sheet_that_failed() {
     bench.stop(first);
     let second = bench.step(1, Rule::After(Some(first)), b).unwrap();
     assert_eq!(bench.step(2, Rule::Retry(first), b), Ok(second));
+    assert_eq!(bench.step(2, Rule::Retry(first), a), Err(second));
+}
+
+#[test]
+fn a_step_gets_another_sheets_job_for_its_new_sources_unless_each_has_had_its_own() {
+    let (mut bench, [a, b, c]) = with_sources();
+    let first = bench.step(1, Rule::First, a).unwrap();
+    bench.stop(first);
+    let grown = bench.step(2, Rule::After(Some(first)), b).unwrap();
+    assert_eq!(bench.step(1, Rule::Retry(first), b), Ok(grown));
+    bench.stop(grown);
+    let others = bench.step(2, Rule::Retry(grown), c).unwrap();
+    assert_ne!(bench.step(1, Rule::Retry(first), c).unwrap(), others);
 }
 
 #[test]
