@@ -6,8 +6,8 @@
 
 **Cause.** The laptop learnt of the new source, and sent the step as a retry. The desktop's job was neither that sheet's nor a retry, so the worker overlooked it.
 
-**Fix.** A retry that changes a step's sources is also answered by the row's newest job, in any sheet, if that has those sources. A retry of another job is excepted, so two plates that both failed each keep their own.
+**Fix.** A retry that changes a step's sources is also answered by the row's newest job, in any sheet, if that has those sources. A first version excepted the retry of another job, so that two plates would each keep their own. That is just what a grown sheet's `--again` and `--retry-failed` look like, so the step still ran twice.
 
-**Cost.** If another plate has an identical step and has just run it with `--again` on the new source, the two share that job.
+**Cost.** Two plates with an identical step on the same source share one job once that source has been replaced.
 
-**Tests.** `client/a-plain-repeat-runs-a-step-again-that-succeeded-in-a-grown-sheet`, and `a_step_gets_another_sheets_job_for_its_new_sources_unless_each_has_had_its_own`.
+**Tests.** `client/a-plain-repeat-runs-a-step-again-that-succeeded-in-a-grown-sheet`, and `a_step_gets_another_sheets_job_for_its_new_sources`.

@@ -40,4 +40,11 @@ def case_run_anew_with_this_release():
         batch(rig, sheet, "--again"), look_from_the_laptop(rig)
 
 
+def case_run_anew_and_then_retried():
+    with Rig() as rig:
+        sheet = fail_on_both(rig)
+        batch(rig, sheet, "--again")
+        batch(rig, sheet, "--retry-failed"), look_from_the_laptop(rig)
+
+
 main(globals())

@@ -5,6 +5,7 @@ use sealrun_protocol::{
     Address, Hash, JobId,
     job::{Request, State, Verdict},
     row::Rule,
+    source::Source,
 };
 use std::collections::{BTreeSet, HashMap};
 
@@ -105,10 +106,13 @@ impl Book {
 impl Entry {
     /// Whether both are steps, and take the files of different jobs.
     pub(super) fn has_other_sources(&self, request: &Request) -> bool {
-        let jobs = |it: &Request| {
-            Some(BTreeSet::from_iter(it.sources.as_ref()?.iter().map(|it| it.job.short())))
-        };
-        let own = self.request.as_ref().and_then(|it| jobs(&it.0));
-        own.zip(jobs(request)).is_some_and(|(own, theirs)| own != theirs)
+        request.sources.as_deref().is_some_and(|it| self.takes_other_than(it))
+    }
+
+    /// Whether it is a step, and takes the files of other jobs than these.
+    pub fn takes_other_than(&self, sources: &[Source]) -> bool {
+        let jobs = |all: &[Source]| BTreeSet::from_iter(all.iter().map(|it| it.job.short()));
+        let own = self.request.as_ref().and_then(|it| it.0.sources.as_deref());
+        own.is_some_and(|own| jobs(own) != jobs(sources))
     }
 }

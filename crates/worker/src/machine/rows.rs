@@ -76,10 +76,7 @@ impl<D: Disk> Worker<D> {
                 let has_new_sources = old.as_ref().is_some_and(|it| !it.has_any_of(contents));
                 let is_done =
                     |it: &RowJob| has_new_sources && is_later(it) && it.has_any_of(contents);
-                match meant.filter(is_done).or(given.filter(is_done)) {
-                    Some(done) if next.is_none() && !self.brought_its_sources(&done)? => Some(done),
-                    _ => next,
-                }
+                next.or(meant.filter(is_done)).or(given.filter(is_done))
             }
             (Rule::Own, _) => own,
             (Rule::Resume, _) => own.or(meant).or(given),
@@ -212,14 +209,6 @@ impl<D: Disk> Worker<D> {
         let inputs = request.input_contents()[0];
         [&request.params, canonical.as_ref().unwrap_or(&request.params)]
             .map(|params| request.content_with(params, inputs).into())
-    }
-
-    /// Whether a step is the retry of a job with other sources, as another plate's own may be.
-    fn brought_its_sources(&mut self, step: &RowJob) -> Result<bool> {
-        let Some(&known) = self.state.jobs.get(&step.job) else { return Ok(false) };
-        let request: Request = codec::decode(&self.accepted(step.job, known)?.request.body)?;
-        let old = self.row_job(request.retried().and_then(|job| self.state.rows.place_of(job)))?;
-        Ok(old.is_some_and(|it| !it.has_any_of(step.contents)))
     }
 
     /// Whether a step has the content of its row's job, once each alias among their sources is resolved.

@@ -276,7 +276,7 @@ fn an_edited_sheets_retry_gets_the_later_job_of_the_sheet_that_failed() {
 }
 
 #[test]
-fn a_step_gets_another_sheets_job_for_its_new_sources_unless_each_has_had_its_own() {
+fn a_step_gets_another_sheets_job_for_its_new_sources() {
     let (mut bench, [a, b, c]) = with_sources();
     let first = bench.step(1, Rule::First, a).unwrap();
     bench.stop(first);
@@ -284,7 +284,7 @@ fn a_step_gets_another_sheets_job_for_its_new_sources_unless_each_has_had_its_ow
     assert_eq!(bench.step(1, Rule::Retry(first), b), Ok(grown));
     bench.stop(grown);
     let others = bench.step(2, Rule::Retry(grown), c).unwrap();
-    assert_ne!(bench.step(1, Rule::Retry(first), c).unwrap(), others);
+    assert_eq!(bench.step(1, Rule::Retry(first), c), Ok(others));
 }
 
 #[test]

@@ -157,8 +157,15 @@ impl Transaction<'_> {
                 let jobs =
                     Vec::from_iter(tagged.filter(|it| !it.1.is_turned_away()).map(|it| it.0));
                 // A step has a job for each set of sources that it has had.
-                let made_ms = |job: &JobId| state.core.book().job(*job).and_then(|it| it.made_ms);
-                let answer = jobs.iter().rev().copied().max_by_key(made_ms);
+                let known =
+                    jobs.iter().rev().filter_map(|&job| Some((job, state.core.book().job(job)?)));
+                let is_former = |it: &Entry| {
+                    draft.sources.as_deref().is_some_and(|now| it.takes_other_than(now))
+                };
+                let answer = known
+                    .filter(|it| !is_former(it.1))
+                    .max_by_key(|it| it.1.made_ms)
+                    .map(|it| it.0);
                 CancelPlan { jobs, request: answer.is_none().then(|| (*draft).clone()), answer }
             }
         };
