@@ -179,6 +179,7 @@ impl Core {
             self.events.push_back(Event::Save(Record::Job(job, Fact::Statement(signed))));
             self.book.add_statement(statement, held);
             self.review_twins(job);
+            self.review_heirs(job);
         } else {
             entry.hint.take_if(|hint| *hint == Hint::Missing);
         }

@@ -31,6 +31,12 @@ impl Book {
         jobs.max_by_key(|(_, it)| (it.receipt.is_some(), self.age_rank(it))).map(|(job, _)| job)
     }
 
+    /// An unanswered cancel of a replacement's key, which would stop that if it arrived second.
+    pub(super) fn cancel_ahead_of(&self, heir: &Entry) -> Option<JobId> {
+        let key = heir.key.as_ref().filter(|_| heir.may_repeat() && heir.replaces().is_some())?;
+        self.key_cancels(heir.worker, key).find(|(_, it)| it.is_open()).map(|(job, _)| job)
+    }
+
     /// Every cancel by this key that the home has made.
     pub fn key_cancels(&self, worker: Address, key: &str) -> impl Iterator<Item = (JobId, &Entry)> {
         self.keyed(worker, key).filter(|(_, it)| it.is_key_cancel())
@@ -38,6 +44,14 @@ impl Book {
 }
 
 impl Core {
+    /// Lets the replacements go on that have waited for this job, if it is a cancel by key.
+    pub(super) fn review_heirs(&mut self, answered: JobId) {
+        let Some(cancel) = self.book.job(answered).filter(|it| it.is_key_cancel()) else { return };
+        let keyed = cancel.key.iter().flat_map(|key| self.book.keyed(cancel.worker, key));
+        let held = keyed.map(|(job, _)| job).filter(|job| self.inquiries.holds(*job));
+        self.bring_up(held.collect());
+    }
+
     /// The jobs with the key's tags must be in the book.
     pub fn plan_key_cancel(&self, worker: Address, key: &str) -> CancelPlan {
         let known = self.key_jobs(worker, key);

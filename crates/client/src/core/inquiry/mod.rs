@@ -59,6 +59,8 @@ enum Standing {
     Unanswered(Address),
     Unasked,
     Taken(Address),
+    /// This cancel of the key must first have its answer.
+    Behind(JobId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,6 +186,9 @@ impl Gate<'_> {
         }
         let keyed = entry.and_then(|it| Some((it, it.key.as_deref()?, it.task()?)));
         let standing = match keyed.filter(|(it, ..)| it.may_repeat() && !it.again) {
+            _ if let Some(cancel) = entry.and_then(|it| book.cancel_ahead_of(it)) => {
+                Standing::Behind(cancel)
+            }
             Some((entry, key, task)) => {
                 let kind = (task, book.is_reagent(entry));
                 others.take_if(|(last, _)| *last != kind);
@@ -199,7 +204,7 @@ impl Gate<'_> {
         match standing {
             Standing::Free => Passage::Send,
             Standing::Unasked => Passage::Wait,
-            Standing::Taken(_) | Standing::Unanswered(_) => Passage::Watch,
+            Standing::Taken(_) | Standing::Unanswered(_) | Standing::Behind(_) => Passage::Watch,
         }
     }
 }
@@ -237,7 +242,7 @@ impl Core {
         };
         let others = self.others_for(request.worker, task);
         match self.inquiries.standing(&self.book, (request.worker, &others), key, now) {
-            Standing::Free | Standing::Unasked => Ok(()),
+            Standing::Free | Standing::Unasked | Standing::Behind(_) => Ok(()),
             Standing::Unanswered(other) => Err(PlanError::Unanswered(self.book.name_of(other))),
             Standing::Taken(other) => {
                 Err(PlanError::Taken { worker: self.book.name_of(other), key: key.clone() })
@@ -257,6 +262,14 @@ impl Core {
                     self.withhold(job, Objection::Taken(self.book.name_of(other)));
                 }
                 Standing::Unanswered(other) => self.hold_for(job, other, now),
+                Standing::Behind(cancel) => {
+                    self.track(cancel);
+                    self.hold(
+                        job,
+                        "the worker to answer your earlier cancel of this key".into(),
+                        now,
+                    );
+                }
                 Standing::Unasked => {
                     if self.inquiries.held.insert(job, true) != Some(true)
                         && let Some(entry) = self.book.job(job)
