@@ -1,9 +1,10 @@
 //! Keeps what the home has saved of a key from standing for what has become of that key since.
 
-use super::{Client, Spec, cancels::LOOKUPS_AT_ONCE};
+use super::{Client, Spec, cancels::LOOKUPS_AT_ONCE, updates::Goal, workers::BRIEF_PATIENCE};
 use crate::{Error, Job, JobState, Result, core::Spread};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sealrun_protocol::{Address, JobId, key_move::Standing, message::WorkerMessage};
+use sealrun_protocol::{Address, JobId, Now, key_move::Standing, message::WorkerMessage};
+use tokio::time::timeout;
 
 impl Client {
     /// As [`Client::views`], after a cancel. It asks the workers about each job that was spared, and each
@@ -48,6 +49,7 @@ impl Client {
     /// Another machine may have retried a failure that this home has saved. A repeat then follows that
     /// job. With no answer it keeps its own, which is the last guard if the worker has lost the key.
     pub(super) async fn learn_retries(&self, specs: &[Spec]) -> Result<()> {
+        self.update_open_rows(specs).await?;
         let keys = self.keys_of_specs(specs, |it| it.replace.is_none()).await?;
         let failed = self.look(move |transaction| {
             let mut failed = Vec::new();
@@ -68,6 +70,30 @@ impl Client {
             }
         };
         stream::iter(failed.await?).map(learn).buffered(LOOKUPS_AT_ONCE).try_collect().await
+    }
+
+    /// A row that this home last saw open may have failed and been retried since. The sheet would ask
+    /// about these jobs anyway, so this costs only a round trip.
+    async fn update_open_rows(&self, specs: &[Spec]) -> Result<()> {
+        let keys =
+            self.keys_of_specs(specs, |it| it.replace.is_none() && it.sheet.is_some()).await?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let open = self.look(move |transaction| {
+            let (mut open, now) = (Vec::new(), Now::system());
+            for (worker, key) in keys {
+                transaction.recall_key(worker, &key)?;
+                let core = &transaction.state().core;
+                let is_on =
+                    !core.is_cut_off() && !core.is_absent(worker) && !core.is_silent(worker, now);
+                open.extend(core.key_jobs(worker, &key).open_holder(&key).filter(|_| is_on));
+            }
+            Ok(open)
+        });
+        let mut replies = self.follow(&open.await?, Goal::Reply).await?;
+        while let Ok(Some(_)) = timeout(BRIEF_PATIENCE, replies.next()).await {}
+        Ok(())
     }
 
     /// So that a cancel which is made while this call seals or waits stops its replacements.
