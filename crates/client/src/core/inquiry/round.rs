@@ -6,7 +6,7 @@ use super::{
     is_fresh,
     mirrors::{Poll, tags_of},
 };
-use crate::core::{Pinned, QueryId};
+use crate::core::QueryId;
 use sealrun_protocol::{
     Address, JobId, Now, backoff,
     key_list::{MAX_KEYS, SignedWord},
@@ -118,7 +118,7 @@ impl Core {
         for (inquiry, mut round) in mem::take(&mut self.inquiries.rounds) {
             round.silent_at.take_if(|at| *at <= now.tick);
             self.advance_glances(&mut round, now);
-            self.excuse_ungranted(&mut round);
+            self.excuse_former_rivals(&mut round);
             let is_over = round.glances.is_empty() && round.open().next().is_none();
             if is_over || round.progress.tick + round.patience <= now.tick {
                 self.end_round(round, now);
@@ -143,11 +143,13 @@ impl Core {
         }
     }
 
-    /// A worker that has ended the user's grant shows that in its card, and says no more.
-    fn excuse_ungranted(&self, round: &mut Round) {
+    /// A worker that has ended the user's grant, or joined the fleet, shows that in its card, and may
+    /// say no more.
+    fn excuse_former_rivals(&self, round: &mut Round) {
+        let fleet = self.book.fleet_of(round.worker);
         for part in round.parts.iter_mut().filter(|part| part.answer.is_none()) {
-            let is_granted = self.book.worker(part.worker).is_some_and(Pinned::is_granted);
-            part.answer = (!is_granted).then(|| (BTreeSet::new(), Finding::Free));
+            let is_rival = self.book.worker(part.worker).is_some_and(|it| it.is_rival_of(fleet));
+            part.answer = (!is_rival).then(|| (BTreeSet::new(), Finding::Free));
         }
     }
 
