@@ -20,6 +20,8 @@
 excuses only a worker that may be in the job's own fleet. The rosters of other fleets are read first. `again` counts only for its own request. A home
 vouches for a key's moves only if there was one, and it was its own.
 
+The first version went on waiting for a worker that had just joined the fleet, which `fleet/new-worker-waits-for-its-own-mark` showed.
+
 Requiring `--again` for every return was weighed. But that flag also switches off the question to the worker that the reagent comes back from.
 
 **Cost.** A fleet's reagent asks the fleet's other instruments for their cards, and waits up to 2 s for one that is frozen. A worker that is gone together with its
