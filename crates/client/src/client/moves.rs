@@ -71,7 +71,13 @@ impl Client {
         let named = draft.replaces.and_then(Replaces::outcome).zip(draft.key.clone());
         let Some(((old, digest), key)) = named else { return Ok(()) };
         let again = draft.again;
-        let known = self.with_jobs(vec![old], move |it| it.core.book().moves_to_follow(old, again));
+        let known = self.look(move |transaction| match transaction.recall(old) {
+            // A repeat of another machine's replacement names a job that this home may lack.
+            Ok(()) | Err(Error::NoSuchJob(_)) => {
+                Ok(transaction.state().core.book().moves_to_follow(old, again))
+            }
+            Err(error) => Err(error),
+        });
         let known = known.await?;
         if known > 0
             && let Some(Standing::Unstarted(job, moves)) =

@@ -6,7 +6,7 @@ use super::{
     is_fresh,
     mirrors::{Poll, tags_of},
 };
-use crate::core::QueryId;
+use crate::core::{Pinned, QueryId};
 use sealrun_protocol::{
     Address, JobId, Now, backoff,
     key_list::{MAX_KEYS, SignedWord},
@@ -143,13 +143,16 @@ impl Core {
         }
     }
 
-    /// A worker that has ended the user's grant, or joined the fleet, shows that in its card, and may
-    /// say no more.
+    /// A new card may show that a worker has ended the user's grant, and so says no more. Or it has
+    /// joined the fleet, whose coordinator then answers for it.
     fn excuse_former_rivals(&self, round: &mut Round) {
         let fleet = self.book.fleet_of(round.worker);
-        for part in round.parts.iter_mut().filter(|part| part.answer.is_none()) {
-            let is_rival = self.book.worker(part.worker).is_some_and(|it| it.is_rival_of(fleet));
-            part.answer = (!is_rival).then(|| (BTreeSet::new(), Finding::Free));
+        for part in &mut round.parts {
+            let is_excused =
+                |it: &Pinned| it.is_in(fleet) || part.answer.is_none() && !it.is_granted();
+            if self.book.worker(part.worker).is_none_or(is_excused) {
+                part.answer = Some((BTreeSet::new(), Finding::Free));
+            }
         }
     }
 
