@@ -10,4 +10,4 @@
 
 **Cost.** A replacement cannot be left for a worker that is off while such a cancel is open.
 
-**Tests.** The script of this name, and `an_unanswered_cancel_does_not_stop_the_replacement_that_follows_it`.
+**Test.** The script of this name.

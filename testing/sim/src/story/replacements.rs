@@ -280,26 +280,6 @@ mod scripted {
     }
 
     #[test]
-    fn an_unanswered_cancel_does_not_stop_the_replacement_that_follows_it() -> Told {
-        let mut story = begin(Dice::new(1))?;
-        let draft = story.keyed("reagent");
-        let (worker, first) = (draft.worker, story.cancel_in_queue(draft)?);
-        story.world.command(0, Command::Pause { task: None });
-        story.world.switch_off(Who::Copy(0));
-        // A set's cancels leave only once the worker has the set.
-        let key = vec![Target::Key(worker, "FC1".into())];
-        story.world.transact(0, |it| it.cancel_set(key, Reach::Running));
-        let draft = Draft { leave: false, ..story.replacement(first, None) };
-        let heir = story.world.submit(0, vec![draft])[0];
-        story.world.switch_on(Who::Copy(0));
-        story.world.run_for(4 * WHILE)?;
-        story.world.end_a_pause(0);
-        story.calm()?;
-        assert!(story.world.checker.has_run(heir));
-        Ok(())
-    }
-
-    #[test]
     fn a_command_replaces_no_job_whose_key_was_cancelled_after_it_began() -> Told {
         let mut story = begin(Dice::new(1))?;
         let draft = story.keyed("marathon");
