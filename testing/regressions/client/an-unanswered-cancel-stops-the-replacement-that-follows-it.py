@@ -10,7 +10,9 @@ def finish(rig):
     rig.cli("resume", "--wait", "30s", ok=False)
     go_on(rig), drain(rig)
     job = rig.job("status", "w/K1")
-    need(rig.starts() == {"A": 2}, f"the retry is {job['state']} ({job['note']}); starts: {dict(rig.starts())}")
+    need(
+        rig.starts() == {"A": 2}, f"the retry is {job['state']} ({job['note']}); starts: {dict(rig.starts())}"
+    )
 
 
 def fail_unseen(rig, line, *cancel):
