@@ -25,6 +25,8 @@ pub struct Pick {
     pub listing: Option<Part>,
     /// What this disk calls its copy of another worker's result. That is one file for all its blobs.
     pub copy: Option<BlobId>,
+    /// Those of its [`Extent`], once that is known. They are promised room, and the rest of the result is not.
+    pub pieces: Option<Pieces>,
 }
 
 /// What some files take of a result.

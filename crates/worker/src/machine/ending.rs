@@ -121,6 +121,7 @@ impl<D: Disk> Worker<D> {
             &BlobEvent::Outgrown(job, bytes) => self.handle_outgrown(job, bytes),
             &BlobEvent::Returning(returning) => {
                 self.space.copies.handle_returning(returning);
+                self.outflows.is_uncounted = false;
                 Ok(())
             }
             BlobEvent::Borrowed(job, copy, pieces) => {

@@ -37,6 +37,8 @@ pub struct Outflows {
     /// Another worker's result comes before all of these.
     pub gives_way: bool,
     pub resuming: Resuming,
+    /// One has closed, and the blob store has yet to say whether this disk lacks any of its result.
+    pub is_uncounted: bool,
     /// The ended jobs that have tables on the disk, until the folders have been listed.
     pub ended_with_tables: BTreeSet<JobId>,
 }
@@ -95,7 +97,7 @@ impl Outflows {
     }
 
     pub fn is_closing(&self) -> bool {
-        self.all.values().any(Outflow::is_closing)
+        self.is_uncounted || self.all.values().any(Outflow::is_closing)
     }
 
     pub fn poll_timeout(&self, now: Duration) -> Option<Duration> {
@@ -173,7 +175,8 @@ impl<D: Disk> Worker<D> {
             resuming.advance(now, has_two_holders, is_retained, || self.allowance(Room::default()));
         self.outflows.resuming = resuming;
         self.allow_copies(self.outflows.bytes_from_folders());
-        self.declare_sole_copies(self.outflows.all.values().any(Outflow::has_tree))?;
+        let Outflows { all, is_uncounted, .. } = &self.outflows;
+        self.declare_sole_copies(*is_uncounted || all.values().any(Outflow::has_tree))?;
         self.effects.extend(orders.now);
         orders.after_commit.into_iter().for_each(|it| self.after_commit(Step::Effect(it)));
         let first =
@@ -264,6 +267,7 @@ impl<D: Disk> Worker<D> {
                 let blobs = Vec::from_iter(segments.iter().map(|&it| sealer.blob(it)));
                 // The result may have been deleted meanwhile.
                 let is_retained = self.state.blobs.contains_key(&job);
+                self.outflows.is_uncounted |= is_retained && !blobs.is_empty();
                 self.effects
                     .extend(is_retained.then(|| Effect::Keep(Purpose::Retained, blobs.clone())));
                 match self.outflows.folders.remove(&job) {

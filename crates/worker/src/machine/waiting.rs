@@ -203,9 +203,13 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    /// What a job's inputs take as files.
+    /// What a job's inputs take as files, and as pieces if this disk may lack its copy of a source.
     pub(super) fn inputs_room(&self, job: JobId) -> Room {
-        self.own_inputs_room(job) + self.sources.file_room(&job)
+        let as_files = self.own_inputs_room(job) + self.sources.file_room(&job);
+        match self.space.copies.are_waiting() || self.outflows.is_closing() {
+            true => as_files + self.sources.own_room(&job),
+            false => as_files,
+        }
     }
 
     /// Nothing announces that room has come back.

@@ -176,6 +176,7 @@ async fn a_worker_unpacks_all_or_some_after_repairing_its_segments() {
     let payload = mirrored(&mut world, &files).await.payload.clone();
     let path = "out/qc/summary.html";
     let pick = Pick {
+        pieces: None,
         index: 0,
         files: [("in".into(), format!("p/{path}"))].into(),
         listing: None,

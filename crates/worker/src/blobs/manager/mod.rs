@@ -116,6 +116,8 @@ struct Entry {
     /// Jobs that await `Kept` or `Lost`.
     waiting: Vec<Purpose>,
     unpacks: Vec<Unpack>,
+    /// What those read of it, where they have said so.
+    picked: Pieces,
     /// Storing its pieces has failed, and waits for the next retry.
     is_faulty: bool,
     /// Failures to store its pieces, since the last success.
@@ -391,6 +393,7 @@ impl Manager {
             segment: None,
             waiting: Vec::new(),
             unpacks: Vec::new(),
+            picked: Pieces::new(),
             is_faulty: false,
             failed_stores: 0,
             has_unread: false,

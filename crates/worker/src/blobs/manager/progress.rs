@@ -5,7 +5,7 @@ use sealrun_archive::Error;
 use sealrun_protocol::{BlobId, blob::Shape, timers::REVIEW_EVERY};
 use sealrun_transfer::{
     download::{Batch, Download},
-    pieces::covers,
+    pieces::{Pieces, covers},
     wire::MAX_PUSHED_PIECES,
 };
 use std::{io::ErrorKind, mem};
@@ -56,12 +56,15 @@ impl Manager {
         }
         let patience_over = entry.missed_at.is_some_and(|at| now >= at + REVIEW_EVERY);
         if is_whole {
-            mem::take(&mut entry.unpacks).into_iter().for_each(|unpack| self.unpack(unpack));
+            entry.take_unpacks().into_iter().for_each(|unpack| self.unpack(unpack));
             self.stop_filling(id);
             self.note_whole(id, status.kept);
         } else if entry.upload {
             self.await_supply(id);
-        } else if status.recoverable && !entry.unpacks.is_empty() {
+        } else if !entry.picked.is_empty() && entry.has(&entry.picked) {
+            entry.take_unpacks().into_iter().for_each(|unpack| self.unpack(unpack));
+            self.go_on(id);
+        } else if status.recoverable && entry.unpacks.iter().any(|it| it.pick.is_none()) {
             self.fill(id);
         } else if status.recoverable {
             self.returning.insert(id, entry.missing_bytes());
@@ -69,6 +72,9 @@ impl Manager {
             // Its copy here may have to wait, and none can be sent until then.
             if !entry.is_new_result {
                 self.replicator.prefer_fetches(id);
+            }
+            if !entry.picked.is_empty() || !entry.unpacks.is_empty() && self.may_repair(id) {
+                self.fill(id);
             }
         } else if !entry.has_unread
             && !can_regain
@@ -124,6 +130,10 @@ impl Manager {
         } else if wanted.is_empty() {
             wanted.extend(chunks.filter(|chunk| !covers(held, chunk.clone())));
         }
+        if !entry.picked.is_empty() && !self.may_repair(id) {
+            let lacking = Pieces::from_iter(wanted);
+            wanted = lacking.intersection(&entry.picked).collect();
+        }
         download.want(wanted.into_iter().collect(), Vec::new());
         self.fills.start(id, download, shape, (self.checker)(blob), entry.stored.clone(), self.now);
         self.fills.set_lane(id, self.lane_of(id));
@@ -169,7 +179,7 @@ impl Manager {
         }
     }
 
-    pub(super) fn handle_unpacked(&mut self, unpack: Unpack, result: Result<bool, Error>) {
+    pub(super) fn handle_unpacked(&mut self, mut unpack: Unpack, result: Result<bool, Error>) {
         let job = unpack.job;
         let may_pass = |error: &Error| {
             matches!(error, Error::Io { cause, .. }
@@ -179,6 +189,8 @@ impl Manager {
             Ok(true) => self.emit(BlobEvent::Unpacked { job, result: Ok(()) }),
             // Reading it has shown damage, so this waits for the repair.
             Ok(false) if unpack.copy().is_none() && self.has_lacked(&unpack.payload) => {
+                // It may be in the listing, which is in no extent.
+                unpack.pick.iter_mut().for_each(|pick| pick.pieces = None);
                 self.handle_call(Call::Unpack(unpack));
             }
             Ok(false) => self.emit(BlobEvent::UnpackLater(job, "they cannot be read".into())),
@@ -203,7 +215,7 @@ impl Manager {
         if let Some(entry) = self.entries.get_mut(&id) {
             let waiting = mem::take(&mut entry.waiting);
             let lost = waiting.iter().copied().map(BlobEvent::Lost);
-            let unpacks = entry.unpacks.drain(..).map(|unpack| not_unpacked(unpack.job));
+            let unpacks = entry.take_unpacks().into_iter().map(|unpack| not_unpacked(unpack.job));
             self.outputs.extend(lost.chain(unpacks).map(Output::Worker));
             waiting.into_iter().for_each(|purpose| self.dissolve(purpose));
         }

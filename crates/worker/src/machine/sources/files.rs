@@ -6,7 +6,7 @@ use super::{
     state::{Held, Reach, Step, Wanted},
 };
 use crate::{
-    blobs::{Borrow, Call, Listed},
+    blobs::{Borrow, Call, Listed, Pick},
     machine::{Effect, Result, Worker, gate::Obstacle, space::Room},
 };
 use sealrun_protocol::{BlobId, JobId};
@@ -76,7 +76,9 @@ impl<D: Disk> Worker<D> {
         let Some(held) = borrower.wanted.get(index).and_then(Wanted::held) else {
             return Ok(false);
         };
-        let effect = Effect::Unpack(job, held.payload.clone(), Some(held.pick.clone().into()));
+        let pieces = borrower.wanted[index].extent().map(|extent| extent.pieces.clone());
+        let pick = Pick { pieces, ..held.pick.clone() };
+        let effect = Effect::Unpack(job, held.payload.clone(), Some(pick.into()));
         borrower.unpacked += 1;
         // All are checked once more with the last.
         let first = if borrower.unpacked == borrower.wanted.len() { 0 } else { index };

@@ -131,6 +131,11 @@ impl Sources {
         Room::on_disk(extents.map(|it| sealed(it.file_bytes)).sum())
     }
 
+    /// The most that it may have to fetch back of this worker's own results.
+    pub fn own_room(&self, job: &JobId) -> Room {
+        Room::on_disk(self.wanted(job).map(Wanted::own_bytes).sum())
+    }
+
     /// What a job that has fetched pieces is promised for its inputs as files, and for its result.
     pub fn room_to_start(&self, job: &JobId) -> Room {
         self.jobs.get(job).and_then(|it| it.room).unwrap_or_default()

@@ -233,7 +233,8 @@ impl<D: Disk> Worker<D> {
             stage => {
                 let (files, listing) =
                     (wanted.source.files.clone(), outcome.excerpt.map(|it| it.listing));
-                let (pick, step) = (Pick { index: slot.1, files, listing, copy }, Step::Unlisted);
+                let (pick, step) =
+                    (Pick { index: slot.1, files, listing, copy, pieces: None }, Step::Unlisted);
                 let on_disk = Default::default();
                 *stage = Reach::Held(Held { digest, payload, pick, lender, step, on_disk }.into());
             }

@@ -9,7 +9,7 @@ use sealrun_protocol::{
 };
 use sealrun_transfer::{
     piece_file::SLOT_BYTES,
-    pieces::{Pieces, subtract},
+    pieces::{Pieces, count, subtract},
 };
 use std::ops::Range;
 
@@ -102,6 +102,12 @@ impl Wanted {
         let mut lacking = extent.pieces.clone();
         subtract(&mut lacking, &held.on_disk);
         lacking.iter().map(|range| (range.len() * SLOT_BYTES) as u64).sum()
+    }
+
+    /// What its pieces take of the disk, if it is a result of this worker.
+    pub fn own_bytes(&self) -> u64 {
+        let extent = self.held().filter(|it| it.lender.is_none()).and(self.extent());
+        extent.map_or(0, |it| (count(&it.pieces) * SLOT_BYTES) as u64)
     }
 
     pub fn has_succeeded(&self) -> bool {

@@ -92,10 +92,8 @@ impl<D: Disk> Worker<D> {
     /// A pool's never could. Nor can a new tree's folder be relied on: it is not synced, and cannot make
     /// a piece that has any bytes of a deleted file.
     pub(in crate::machine) fn declare_sole_copies(&mut self, has_new_tree: bool) -> Result {
-        if has_new_tree || !self.executor.keeps_files() {
-            self.space.copies.are_sole = Some(true);
-        }
-        if let Some(are_sole) = self.space.copies.are_sole
+        let is_sure = has_new_tree || !self.executor.keeps_files();
+        if let Some(are_sole) = if is_sure { Some(true) } else { self.space.copies.are_sole }
             && self.journal.set_has_sole_copies(are_sole)?
         {
             // A stop waits only for batches, so there must be one after the policy.

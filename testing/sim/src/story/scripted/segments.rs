@@ -405,6 +405,25 @@ fn a_reclaim_spares_a_tree_until_its_worker_has_all_of_it() -> Told {
     Ok(())
 }
 
+/// The stop comes while the folder turns into the copy.
+#[test]
+fn a_worker_that_has_stopped_with_all_its_copies_can_be_reclaimed() -> Told {
+    for seed in 0..3 {
+        let (mut story, job) = Story::with_an_instrument(seed, 3)?;
+        story.step_until_it_ends(job)?;
+        let mirrors = story.mirrors(true);
+        story.world.stop_gently(0);
+        story.step_until(|story| story.world.status(0).is_none())?;
+        story.world.switch_off(WORKER);
+        story.world.run_for(SECOND)?;
+        (0..3).for_each(|node| story.world.reclaim_blobs(node));
+        let owed = story.world.checker.owed_blobs(story.world.now);
+        let is_gone = |it| story.copies_on_mirrors(it, &mirrors) == 0;
+        assert!(!owed.is_empty() && owed.iter().all(is_gone));
+    }
+    Ok(())
+}
+
 impl Story {
     /// Another job runs for long, and has yet to write any of its reserve.
     fn with_a_neighbour(seed: u64, is_restless: bool) -> Result<(Self, JobId), Violation> {
