@@ -75,11 +75,16 @@ impl<D: Disk> Journal<D> {
         manifest.members.iter().chain(with_items).any(|it| self.mirrors.is_unwanted(it))
     }
 
-    /// Whether any member, or former one, is a mirror that the settings no longer name.
-    pub fn has_unwanted_mirrors(&self) -> bool {
-        let mut all =
-            self.log.manifest().into_iter().flat_map(|it| it.members.iter().chain(&it.former));
-        all.any(|it| self.mirrors.is_unwanted(it))
+    /// Whether a move to the lab's own mirrors is under way, which copy nothing from the relay's. One
+    /// that is put off does not count, and nor does a mirror that may never answer again.
+    pub fn is_moving_off_the_relay(&self) -> bool {
+        let Some(manifest) = self.log.manifest() else { return false };
+        let leaving = manifest.members.iter().filter(|_| manifest.change.is_some());
+        leaving.chain(&manifest.former).any(|it| {
+            it.node.is_some()
+                && self.mirrors.is_unwanted(it)
+                && !self.mirrors.peers.is_silent(it.address)
+        })
     }
 
     /// What a move to the lab's own mirrors waits for. Work goes on meanwhile.

@@ -146,7 +146,7 @@ impl<D: Disk> Worker<D> {
     pub(super) fn advance_uploads(&mut self) -> Result {
         self.schedule_uploads();
         // Nothing carries an idle input to the new members, so the old ones would keep it for them.
-        if self.uploads.cache.has_idle() && self.journal.has_unwanted_mirrors() {
+        if self.uploads.cache.has_idle() && self.journal.is_moving_off_the_relay() {
             self.uploads.evict_unwanted();
         }
         let Changes { unpinned, evicted } = self.uploads.cache.poll();
