@@ -10,7 +10,7 @@ its worker or pool had moved.
 **Fix.** Every blob now follows its worker or is dropped. If a pool's input stands still and a member cannot fetch it, the host pulls it and sends it on.
 While a worker is moving off the relay's mirrors, it evicts the inputs that are not pinned.
 
-At first any former member that the settings did not name counted as a move. A model found that a lab's lost mirror stays one for ever, which turned the cache off.
+At first any former member that the settings did not name counted as a move. A model found that a lab's lost mirror stays one for ever, which turned the cache off. So did a takeover among three hosts.
 
 **Cost.** A pool's open inputs cross its host's line and disk once in such a move. Cached inputs are sent again by whoever next needs them.
 

@@ -48,7 +48,8 @@ impl<D: Disk> Worker<D> {
     /// another disk.
     pub fn is_idle(&self) -> bool {
         let is_stored = || match self.stop_proof {
-            Some(_) => self.stop_verdict().is_ok(),
+            // A folder that is still turning into its copy would pass for a result that is not stored.
+            Some(_) => self.stop_verdict().is_ok() && !self.outflows.is_closing(),
             None => self.serving && !self.is_storing() && !self.commits.has_outcome(),
         };
         !self.has_running_jobs()
