@@ -8,7 +8,7 @@ its worker or pool had moved.
 **Cause.** The lab's mirrors take no piece from the relay's, so only the worker can carry a blob across. A pool's host had no copy to send, and a cached input is never sent.
 
 **Fix.** Every blob now follows its worker or is dropped. If a pool's input stands still and a member cannot fetch it, the host pulls it and sends it on.
-While a worker is moving off the relay's mirrors, it evicts the inputs that are not pinned.
+While a worker is moving off the relay's mirrors, it evicts each input from before the change that is not pinned.
 
 At first any former member that the settings did not name counted as a move. A model found that a lab's lost mirror stays one for ever, which turned the cache off. So did a takeover among three hosts.
 

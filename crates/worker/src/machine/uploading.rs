@@ -145,9 +145,8 @@ impl<D: Disk> Worker<D> {
 
     pub(super) fn advance_uploads(&mut self) -> Result {
         self.schedule_uploads();
-        // Nothing carries an idle input to the new members, so the old ones would keep it for them.
-        if self.uploads.cache.has_idle() && self.journal.is_moving_off_the_relay() {
-            self.uploads.evict_unwanted();
+        if self.journal.is_moving_off_the_relay() {
+            self.uploads.follow_move(self.journal.mirrors().map(PublicKeys::address).collect());
         }
         let Changes { unpinned, evicted } = self.uploads.cache.poll();
         self.effects.extend(unpinned.into_iter().map(Call::Park).map(Effect::Blobs));

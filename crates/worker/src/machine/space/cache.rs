@@ -70,6 +70,8 @@ struct Held {
     /// Of finished jobs.
     names: u32,
     is_gone: bool,
+    /// Mirrors that the worker is leaving may have it.
+    is_left_behind: bool,
     /// Of the last request that named it, since this process began.
     grant: Option<GrantId>,
 }
@@ -275,6 +277,26 @@ impl Cache {
         self.blobs.values_mut().for_each(|held| held.names = 0);
         victims.into_iter().for_each(|id| self.evict(id));
         true
+    }
+
+    /// Each blob that it has now goes as soon as it is idle.
+    pub fn leave_behind(&mut self) {
+        self.blobs.values_mut().for_each(|held| held.is_left_behind = true);
+    }
+
+    /// Evicts those, with the finished jobs that name them.
+    pub fn evict_left_behind(&mut self) {
+        let is_due =
+            |it: &Self, id: &BlobId| it.idle.contains_key(id) && it.blobs[id].is_left_behind;
+        let due = Vec::from_iter(self.idle.keys().copied().filter(|id| is_due(self, id)));
+        if due.is_empty() {
+            return;
+        }
+        let jobs = self.finished.iter().filter(|(_, it)| it.0.ids().any(|id| is_due(self, &id)));
+        for job in Vec::from_iter(jobs.map(|(&job, _)| job)) {
+            self.remove(job);
+        }
+        due.into_iter().for_each(|id| self.evict(id));
     }
 
     /// It leaves out whatever has been pinned again meanwhile.

@@ -7,7 +7,7 @@ use super::{Cache, Names, Room, sealed};
 use crate::blobs::{Call, Purpose};
 use crate::machine::{Effect, gate::Obstacle, sessions::Caller};
 use sealrun_protocol::{
-    BlobId, JobId,
+    Address, BlobId, JobId,
     job::{Payload, VerifiedRequest},
     timers::ABANDONED_AFTER,
 };
@@ -40,6 +40,7 @@ pub struct Uploads {
     changed: bool,
     /// How often any has begun to run.
     runs: u32,
+    members_in_move: Vec<Address>,
 }
 
 struct Open {
@@ -196,12 +197,17 @@ impl Uploads {
 
     /// Whoever lacks room gets that of idle blobs, and last of all that of uploads which are waiting.
     pub fn give_way(&mut self) {
-        self.changed |= self.evict_unwanted() || self.cache.clear(&BTreeSet::new());
+        let wanted = self.open.iter().flat_map(|open| open.upload.names.ids()).collect();
+        self.changed |= self.cache.clear(&wanted) || self.cache.clear(&BTreeSet::new());
     }
 
-    /// Evicts the idle blobs that no open upload names. Returns whether there was any.
-    pub fn evict_unwanted(&mut self) -> bool {
-        self.cache.clear(&self.open.iter().flat_map(|open| open.upload.names.ids()).collect())
+    /// Call it throughout a move. Nothing carries an idle input to the new `members`, so the old ones
+    /// would keep it for them. What comes after their change is on the new ones, and stays.
+    pub fn follow_move(&mut self, members: Vec<Address>) {
+        if mem::replace(&mut self.members_in_move, members) != self.members_in_move {
+            self.cache.leave_behind();
+        }
+        self.cache.evict_left_behind();
     }
 
     /// Runs the uploads that fit in `left`, oldest first, and pauses the others. They leave room for
