@@ -1,6 +1,8 @@
 # Approving a task's files
 
-**Problem.** All tasks' `covers` were approved at once, before the worker served, and checked in a slot with no limit. [That failed queues and took slots](bugs/a-tasks-files-failed-its-queue-or-took-every-slot.md).
+**Problem.** All tasks' `covers` were approved at once, before the worker served, and checked in a slot with no limit. That fails queues and takes slots.
+
+**This design was withdrawn,** and is kept as [a patch](approving-a-tasks-files.patch). A second reader showed that it approved a half-copied folder and an edit just after a reload, and pinned a sheet to an outdated minority. The patch ends with repairs for those, which have not been run.
 
 **Design.** Each task has its own `Approval`, and the gate keeps its jobs queued without it. A start or a reload glances at all tasks' files at once, for 2 s or 10 s, so that a reload can object and small files are
 approved before it returns. Every task that still lacks approval has one reader, which tries for as long as it takes. Other settings, as from the journal, inherit what was known of the same files.

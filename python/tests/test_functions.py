@@ -256,6 +256,7 @@ def test_a_bad_call_fails_alone_and_says_why(task, executor):
 @pytest.mark.parametrize(
     ("text", "why"),
     [
+        (None, "has no module"),
         ("import absent", "No module named 'absent'"),
         ("", "has no attribute 'do'"),
         ("raise SystemExit(0)", "before the function had returned"),
@@ -265,23 +266,6 @@ def test_a_bad_call_fails_alone_and_says_why(task, executor):
 def test_a_bad_import_says_why(task, executor, text, why):
     name = task('timeout = "1s"' if why == "timeout" else "", text)
     assert why in failure(executor.submit(name, code=""))
-
-
-def test_a_missing_module_is_waited_for(task, executor, client, cluster, tmp_path):
-    name = task(text=None)
-    future = executor.submit(name, code="")
-    until(
-        lambda: future.request and "has no module" in (client.attach(future.request).waiting or "")
-    )
-    (draft := tmp_path / "draft").write_text("def do(code): return 7")
-    draft.rename(module := tmp_path / f"{name}.py")
-    assert future.result(60) == 7
-
-    module.rename(draft)
-    with pytest.raises(subprocess.CalledProcessError):
-        cluster.cli("worker", "reload", "--dir", cluster.worker_dir)
-    draft.rename(module)
-    assert executor.submit(name, code="").result(60) == 7
 
 
 def test_what_a_function_leaves_unfinished_is_finished(task, executor, client, tmp_path):

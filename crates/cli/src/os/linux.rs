@@ -61,13 +61,13 @@ pub fn start_process() {
 
 /// For `doctor --dir`.
 pub async fn examine_worker(dir: &Path) -> Vec<Finding> {
-    let mut config = match sealrun_worker::check(dir) {
+    let config = match sealrun_worker::check(dir) {
         Ok(config) => config,
         Err(error) => return vec![finding("worker.toml", Err(error))],
     };
     let tasks = format!("valid, with {} tasks", config.tasks.describe().len());
     let mut findings = vec![finding("worker.toml", Ok(tasks)), finding("folder", folder(dir))];
-    let missing = config.tasks.missing_programs().into_iter().chain(config.tasks.approve_covers());
+    let missing = config.tasks.missing_programs().into_iter();
     findings.extend(missing.map(|why| finding("program", Err(anyhow!(why)))));
     findings.extend(relays(config.link(), Arc::new(Identity::generate(&mut Rng::system()))).await);
     let status = admin::ask(dir, sealrun_worker::Command::Status).await;

@@ -20,6 +20,7 @@ pub struct Call {
 /// `command` is as for any task. With no function, it is just spawned.
 pub fn spawn(launch: &Launch, command: Command) -> io::Result<(Process, Option<Call>)> {
     let Some(function) = &launch.function else { return Ok((Process::spawn(command)?, None)) };
+    function.trouble.iter().try_for_each(|why| Err(io::Error::other(why.clone())))?;
     let call = json!({
         "params": function.params,
         "texts": command.args[1..],

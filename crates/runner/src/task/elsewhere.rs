@@ -1,20 +1,14 @@
 //! Tasks as a pool knows them: enough to check a request, and nothing that could be run.
 
 use super::{DEFAULT_STOP_GRACE, Param, Task, Tasks};
-use sealrun_protocol::{Amount, Hash, pool::Definition};
+use sealrun_protocol::{Amount, pool::Definition};
 
 impl Tasks {
-    /// What a pool is told in place of the digest of a task whose files have yet to be read.
-    pub const UNREAD: Hash = Hash([0; 32]);
-
     pub fn definitions(&self, total: Amount) -> Vec<Definition> {
         let all = self.describe().into_iter().zip(self.0.values());
         all.map(|(info, task)| Definition {
             info,
-            digest: match task.has_files() && task.files.approved.is_none() {
-                true => Self::UNREAD,
-                false => task.digest(),
-            },
+            digest: task.digest(),
             resources: task.needs.map(|_| total),
         })
         .collect()
@@ -54,7 +48,6 @@ fn without_command(Definition { info, digest, .. }: &Definition) -> Option<Task>
         stops_at_limit: true,
         reserve: None,
         covers: Default::default(),
-        files: Default::default(),
         digest: *digest,
     })
 }

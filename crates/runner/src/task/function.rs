@@ -24,11 +24,14 @@ pub struct Function {
     /// Only for the task's digest, which stored jobs and sheets name. It changes nothing else.
     #[n(1)]
     pub is_warm: bool,
+    /// Why its module's file is not covered.
+    #[n(3)]
+    pub trouble: Option<String>,
     /// In a launch: each name and type, and a list's length. Their texts follow the interpreter in
     /// its arguments.
     #[n(4)]
     pub params: Vec<(String, String, Option<usize>)>,
-    /// In a launch: its module's, which is covered. No other file of that name may be imported in its place.
+    /// Its module's, which is covered. No other file of that name may be imported in its place.
     #[n(5)]
     file: Option<PathBuf>,
 }
@@ -69,12 +72,14 @@ impl Function {
             Some(_) if consumes => return Err("a task with `require_key` is never `warm`".into()),
             text => super::duration("warm", text.filter(|it| it != "true")).map(|_| !consumes)?,
         };
-        Ok(Self { target, is_warm, params: Vec::new(), file: None })
+        let trouble =
+            Some("its module has not been looked for; run `sealrun worker reload`".into());
+        Ok(Self { target, is_warm, trouble, params: Vec::new(), file: None })
     }
 
     /// Asks the interpreter for the module's file. A built-in module has none.
     pub(super) fn find(
-        &self,
+        &mut self,
         interpreter: &str,
         env: &BTreeMap<String, Template>,
     ) -> Result<Option<PathBuf>, String> {
@@ -92,18 +97,22 @@ impl Function {
             },
             Err(error) => Err(format!("cannot run {interpreter}: {error}")),
         };
-        Ok(Some(found?).filter(|it| !it.is_empty()).map(|it| OsString::from_vec(it).into()))
+        let found =
+            found.map_err(|why| format!("{why}; mend that, and run `sealrun worker reload`"));
+        self.trouble = found.clone().err();
+        self.file =
+            Some(found?).filter(|it| !it.is_empty()).map(|it| OsString::from_vec(it).into());
+        Ok(self.file.clone())
     }
 
     /// Adds the parameters' texts to `args`.
-    pub(super) fn to_call(
+    pub(super) fn with_params(
         &self,
-        file: Option<PathBuf>,
         params: &BTreeMap<String, Param>,
         values: &BTreeMap<&str, String>,
         args: &mut Vec<String>,
     ) -> Self {
-        let mut call = Self { file, ..self.clone() };
+        let mut call = self.clone();
         for (name, param) in params {
             let before = args.len();
             args.extend(values.iter().filter(|it| name_of(it.0) == name).map(|it| it.1.clone()));

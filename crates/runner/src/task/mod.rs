@@ -1,6 +1,5 @@
 //! The `[tasks]` table of `worker.toml`, and the commands that it allows.
 
-mod approval;
 mod covers;
 mod daemons;
 mod elsewhere;
@@ -22,9 +21,8 @@ use sealrun_protocol::{Amount, Hash, JobId, MAX_NAMED_READERS, Reader, codec};
 use serde::Deserialize;
 
 use crate::verdict::EndRules;
-pub use approval::{Approval, Found};
 use covers::Covers;
-pub use covers::Seen;
+pub(crate) use covers::Seen;
 pub(crate) use function::Function;
 pub use needs::Resources;
 pub use param::ValueError;
@@ -78,7 +76,6 @@ pub struct Task {
     stops_at_limit: bool,
     reserve: Option<u64>,
     covers: Covers,
-    files: approval::Files,
     /// Without its `covers`.
     digest: Hash,
 }
@@ -163,12 +160,23 @@ impl Tasks {
         self.0.get(name)
     }
 
-    pub fn get_mut(&mut self, name: &str) -> Option<&mut Task> {
-        self.0.get_mut(name)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Task)> {
         self.0.iter().map(|(name, task)| (&**name, task))
+    }
+
+    /// Reads the files that the tasks cover. Says which tasks' jobs must wait, and why.
+    pub fn approve_covers(&mut self) -> Vec<String> {
+        let approve = |(name, task): (&String, &mut Task)| {
+            if let Some(function) = &mut task.function {
+                match function.find(&task.command[0].fill(&[].into()), &task.env) {
+                    Ok(file) => task.covers.add(file),
+                    Err(why) => return Some(format!("task {name} cannot start: {why}")),
+                }
+            }
+            let error = task.covers.approve().err()?;
+            Some(format!("task {name} waits for a reload, as its `covers` cannot be read: {error}"))
+        };
+        self.0.iter_mut().filter_map(approve).collect()
     }
 
     /// Says which tasks' programs this account could not start just now, and why.
@@ -217,9 +225,7 @@ impl Task {
     pub fn digest(&self) -> Hash {
         let with =
             |files: Hash| Hash::labelled("sealrun/1/task-covers", &[&self.digest.0, &files.0]);
-        let has_any = |it: &&Found| it.module.is_some() || !self.covers.paths().is_empty();
-        let approved = self.files.approved.as_ref().filter(has_any);
-        approved.map_or(self.digest, |it| with(it.seen.contents))
+        self.covers.contents().map_or(self.digest, with)
     }
 
     /// The most that a job's logs and files may hold together, in bytes.
@@ -276,8 +282,7 @@ impl Task {
             // A list has limits of its own.
             bytes += args[first..].iter().take(2).map(String::len).sum::<usize>();
         }
-        let file = self.files.approved.as_ref().and_then(|it| it.module.clone());
-        let call = |it: &Function| Box::new(it.to_call(file, &self.params, &values, &mut args));
+        let call = |it: &Function| Box::new(it.with_params(&self.params, &values, &mut args));
         let function = self.function.as_ref().map(call);
         let env = self.env.iter().filter(|(_, value)| !value.is_left_out(&values));
         let env: Vec<_> = env.map(|(k, v)| format!("{k}={}", v.fill(&values))).collect();
@@ -304,7 +309,7 @@ impl Task {
             },
             max_output: self.max_output,
             max_logs: self.expected_output,
-            covers: self.approved_covers(),
+            covers: self.covers.clone(),
             memory_bytes: self.needs.map(|it| it.memory_bytes).filter(|&it| it > 0),
             stops_at_limit: self.stops_at_limit,
             user: String::new(),
@@ -448,7 +453,6 @@ impl TryFrom<Definition> for Task {
             stop_grace: duration("stop_grace", written.stop_grace)?.unwrap_or(DEFAULT_STOP_GRACE),
             reserve: size("reserve", written.reserve)?,
             covers: Covers::new(written.covers)?,
-            files: Default::default(),
             daemons: written.daemons,
             rewinds: written.rewinds,
             slots: written.slots,

@@ -204,29 +204,6 @@ fn the_digest_follows_behaviour_only() {
 }
 
 #[test]
-fn only_a_reload_approves_other_contents() {
-    let script = tempfile::NamedTempFile::new().unwrap();
-    let text = format!("a = {{ command = ['a'], covers = [{:?}] }}", script.path());
-    let parse = || toml::from_str::<Tasks>(&text).unwrap();
-    let read = |tasks: &mut Tasks, contents: &str| {
-        std::fs::write(&script, contents).unwrap();
-        let task = tasks.get_mut("a").unwrap();
-        task.handle_reading(Some(task.read_files()));
-        (*task.approval() == Approval::Given, task.digest())
-    };
-    let (mut first, mut restored, mut reloaded) = (parse(), parse(), parse());
-    assert_eq!(first.definitions(Amount::default())[0].digest, Tasks::UNREAD);
-    let (_, old) = read(&mut first, "old");
-    restored.inherit_approvals(&first);
-    assert_eq!(read(&mut restored, "new"), (false, old));
-    assert_eq!(read(&mut restored, "old"), (true, old));
-
-    reloaded.get_mut("a").unwrap().handle_reading(None);
-    reloaded.inherit_approvals(&restored);
-    assert!(matches!(read(&mut reloaded, "new"), (true, new) if new != old));
-}
-
-#[test]
 fn a_files_pattern_is_on_its_name_but_an_earlier_releases_job_still_runs() {
     let task = "command = ['cat', '{s}']\nparams.s = { type = 'file', pattern = 's.*' }";
     let task: Task = toml::from_str(task).unwrap();

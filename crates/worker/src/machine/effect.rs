@@ -1,6 +1,6 @@
 //! What the state machine asks of its shell.
 
-use super::{Answer, DiskOp, Disposable, FileReading, SaveSettings, StartPermit};
+use super::{Answer, DiskOp, Disposable, SaveSettings, StartPermit};
 use crate::blobs::{Call, Pick, Purpose, SegmentOp};
 use sealrun_protocol::{
     BlobId, JobId, SessionId,
@@ -64,8 +64,6 @@ pub enum Effect {
         blobs: HashSet<BlobId>,
     },
     SaveSettings(SaveSettings),
-    /// Answer: [`Worker::handle_files`], if the files ever give one.
-    ReadFiles(Box<FileReading>),
     /// A coordinator's book has changed, so any backup from before now must show as one. A restore
     /// that the start was told of has been acted on.
     RenewOrigin,

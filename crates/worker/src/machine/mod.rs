@@ -23,7 +23,6 @@
 mod admin;
 mod admission;
 mod adoption;
-mod approvals;
 mod calls;
 mod cancels;
 mod children;
@@ -69,7 +68,6 @@ mod uploading;
 mod waiting;
 
 pub use admin::{Answer, Command};
-pub use approvals::FileReading;
 pub(crate) use commits::moving_average;
 pub use effect::Effect;
 pub use packing::{DiskOp, Disposable, OutputDisk, Sealed, Stored, Tried};

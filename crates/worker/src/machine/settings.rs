@@ -36,8 +36,6 @@ pub struct Standing {
     needs_restart: bool,
     /// What was left out when the journal's settings replaced the files.
     warning: Option<String>,
-    /// Tells the present readers of tasks' files from earlier ones.
-    pub reading_round: u64,
 }
 
 /// What to write in the worker's folder: `restored` first, and `applied` only if that worked.
@@ -50,7 +48,7 @@ pub struct SaveSettings {
 
 impl Standing {
     pub fn new(started_with: Config) -> Self {
-        Self { started_with, needs_restart: false, warning: None, reading_round: 0 }
+        Self { started_with, needs_restart: false, warning: None }
     }
 
     /// The worker is being rebuilt on an empty disk.
@@ -82,9 +80,7 @@ impl<D: Disk> Worker<D> {
         let old = old.map(String::from);
         let pools = self.stranded_pools().filter(|_| config.fleet.is_none());
         let reasons = [old, pools, self.unfreed_keys(config), self.misfit_warning(config)];
-        let broken = self.config.tasks.broken_by(&config.tasks).into_iter();
-        let broken = broken.map(|why| format!("{why}. Mend that"));
-        let reasons = Vec::from_iter(reasons.into_iter().flatten().chain(broken));
+        let reasons = Vec::from_iter(reasons.into_iter().flatten());
         (!reasons.is_empty()).then(|| reasons.join("; and "))
     }
 
@@ -142,7 +138,6 @@ impl<D: Disk> Worker<D> {
 
     /// Comes before anything else acts on the settings.
     pub(super) fn recover_settings(&mut self) -> Result {
-        self.read_all_files();
         let has_jobs = self.state.jobs.values().any(|job| !job.phase.is_final());
         match self.state.settings.clone() {
             _ if self.config.is_pool() => {
@@ -221,8 +216,7 @@ impl<D: Disk> Worker<D> {
         Ok(())
     }
 
-    fn use_config(&mut self, mut config: Config) {
-        config.tasks.inherit_approvals(&self.config.tasks);
+    fn use_config(&mut self, config: Config) {
         if config.mirrors != self.config.mirrors {
             self.journal.set_own_mirrors(config.mirrors.clone());
         }
@@ -230,7 +224,6 @@ impl<D: Disk> Worker<D> {
         (self.config, self.parents.tasks) = (config, None);
         self.scheduler.stock.configure(&self.config);
         self.use_members_tasks();
-        self.read_all_files();
         self.scheduler.recall();
     }
 

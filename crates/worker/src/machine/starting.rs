@@ -292,7 +292,6 @@ impl<D: Disk> Worker<D> {
         tracing::warn!(job = %finished.job, task, "the job stays queued: {why}");
         let obstacle = if was_delayed { Obstacle::StartFault } else { Obstacle::TaskBroken };
         self.scheduler.job_mut(finished.job).put_off_for = Some(obstacle(why.into()).into());
-        self.doubt_files(&task, why);
         self.scheduler.back_off(task, obstacle(why.into()), self.now.tick);
         self.requeue(start).map(|()| true)
     }

@@ -53,9 +53,7 @@ impl Catalogue {
         for versions in self.tasks.values_mut().filter(|it| it.len() > 1) {
             let usual = versions[0].definition.digest;
             versions.sort_by_cached_key(|it| {
-                let is_read = it.definition.digest != sealrun_runner::Tasks::UNREAD;
-                let on = it.holders().filter(&is_on).count();
-                Reverse((is_read, on, it.holders().count()))
+                Reverse((it.holders().filter(&is_on).count(), it.holders().count()))
             });
             has_changed |= versions[0].definition.digest != usual;
         }

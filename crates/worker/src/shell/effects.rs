@@ -75,9 +75,6 @@ impl Shell {
                 let error = super::settings::save(&self.dir, &files).err();
                 worker.handle_saved_settings(&files, error.map(|it| format!("{it:#}")))?;
             }
-            Effect::ReadFiles(reading) => {
-                tokio::spawn(super::settings::read_files(reading, self.sender.clone()));
-            }
             Effect::RenewOrigin => self.restores.renew(),
             Effect::Answer(number, answer) => {
                 self.askers.remove(&number).map(|asker| asker.send(answer));

@@ -4,7 +4,7 @@ use super::{Event, Shell};
 use crate::{
     Command, Config,
     config::SEPARATOR,
-    machine::{Answer, FileReading, SaveSettings},
+    machine::{Answer, SaveSettings},
     setup,
 };
 use anyhow::{Context, Result, anyhow};
@@ -18,13 +18,12 @@ use std::{
 };
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::timeout,
 };
 
 const READ_WAIT: Duration = Duration::from_secs(10);
-/// How long a start and a reload wait for a glance at the tasks' files. The rest is read meanwhile.
-pub(super) const GLANCE_AT_START: Duration = Duration::from_secs(2);
-const GLANCE_AT_RELOAD: Duration = Duration::from_secs(10);
+/// They may hold a large model, or be on a share that hangs.
+const COVERS_WAIT: Duration = Duration::from_secs(300);
 const OLD_SETTINGS: &str = "worker.toml.old";
 /// The journal's copies of included files, numbered in the order of `include`.
 const INCLUDED: &str = "included";
@@ -47,37 +46,24 @@ pub(super) async fn read(
         let late =
             |_| Err(anyhow!("worker.toml, or a file that it includes, takes too long to read"));
         let config = match config.unwrap_or_else(late) {
-            // A command that rereads the settings in passing approves no edit of a covered file.
-            Ok(config) if !matches!(reading.0, Command::Reread) => {
-                Ok(with_glance(config, GLANCE_AT_RELOAD).await)
-            }
-            other => other,
+            Ok(config) => Ok(with_covers(config).await),
+            failed => failed,
         };
         let _ = events.send(Event::Read(reading, config.into()));
     }
 }
 
 /// A task whose files cannot be read must not keep the others, or the results, from being served.
-pub(super) async fn with_glance(mut config: Config, patience: Duration) -> Config {
-    let (until, mut glances) = (Instant::now() + patience, Vec::new());
-    for (name, task) in config.tasks.iter().filter(|(_, it)| it.has_files()) {
-        let task = task.clone();
-        glances.push((name.to_owned(), tokio::spawn(on_thread(move || task.glance_at_files()))));
-    }
-    for (name, glance) in glances {
-        let found = timeout_at(until, glance).await.ok().and_then(|it| it.ok()?);
-        if let Some(Err(why)) = &found {
-            tracing::warn!("task {name} cannot start: {why}");
+pub(super) async fn with_covers(mut config: Config) -> Config {
+    let mut tasks = config.tasks.clone();
+    match timeout(COVERS_WAIT, on_thread(move || (tasks.approve_covers(), tasks))).await {
+        Ok((warnings, tasks)) => {
+            warnings.iter().for_each(|why| tracing::warn!("{why}"));
+            config.tasks = tasks;
         }
-        config.tasks.get_mut(&name).expect("it was listed").handle_reading(found);
+        Err(_) => tracing::warn!("tasks with `covers` wait for a reload, as reading took too long"),
     }
     config
-}
-
-pub(super) async fn read_files(reading: Box<FileReading>, events: mpsc::UnboundedSender<Event>) {
-    sleep(reading.pause).await;
-    let (found, reading) = on_thread(move || (reading.task.read_files(), reading)).await;
-    let _ = events.send(Event::Files(reading, found));
 }
 
 /// The reload of a SIGHUP, whose answer goes to the log.

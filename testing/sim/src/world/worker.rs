@@ -15,7 +15,6 @@ use sealrun_protocol::{
 };
 use sealrun_runner::SupervisorId;
 use sealrun_storage::{Memo, fake::FakeDisk};
-use sealrun_worker::machine::FileReading;
 use sealrun_worker::{
     Applied, Command, Config, Failover, Shares,
     machine::{Effect, Error, Status, Unproved, Worker},
@@ -56,8 +55,6 @@ pub(super) struct Process {
     pub worker: Worker<FakeDisk>,
     pub supervisor: Supervisor,
     pub store: Store,
-    /// Of tasks' files. They hang until a story answers them.
-    readings: Vec<FileReading>,
     failover: Failover,
     has_served: bool,
     stopping: bool,
@@ -208,31 +205,6 @@ impl World {
         Some(self.process(copy)?.worker.misfits(&config.tasks).map_or(0, |(count, _)| count))
     }
 
-    #[cfg(test)]
-    pub fn take_readings(&mut self, copy: usize) -> Vec<FileReading> {
-        self.process(copy).map(|it| std::mem::take(&mut it.readings)).unwrap_or_default()
-    }
-
-    /// With `None`, the files cannot be read.
-    #[cfg(test)]
-    pub fn answer_reading(&mut self, copy: usize, reading: FileReading, contents: Option<&str>) {
-        use sealrun_runner::{Found, Seen};
-        let hash = contents.map(|it| sealrun_protocol::Hash::of(it.as_bytes()));
-        let found = hash.map(|it| Found { module: None, seen: Seen { contents: it, stamp: it } });
-        self.step_worker(copy, |worker, _| {
-            worker.handle_files(reading, found.ok_or_else(|| "no such file".into()));
-            Ok(())
-        });
-    }
-
-    #[cfg(test)]
-    pub fn set_slot_fault(&mut self, copy: usize, why: Option<&str>) {
-        self.step_worker(copy, |worker, _| {
-            worker.handle_slot_fault(why.map(Into::into));
-            Ok(())
-        });
-    }
-
     pub fn declare_dead(&mut self, copy: usize, mirror: Address) {
         self.command(copy, Command::DeclareDead { mirror });
     }
@@ -320,7 +292,6 @@ impl World {
                     worker,
                     supervisor,
                     store,
-                    readings: Vec::new(),
                     failover: Failover::default(),
                     has_served: false,
                     stopping: recovering,
@@ -516,9 +487,6 @@ impl World {
                             Some(Informed { process, from_process }),
                         );
                     }
-                }
-                Effect::ReadFiles(reading) => {
-                    self.process(copy).expect("it has asked").readings.push(*reading)
                 }
                 effect => self.operate(copy, effect)?,
             }

@@ -59,8 +59,6 @@ pub enum Obstacle {
     TaskChanged(String),
     #[error("the worker's owner to mend its task: {0}")]
     TaskBroken(String),
-    #[error("the worker to read the files that its task covers")]
-    TaskFiles,
 
     // The journal.
     #[error("a majority of the worker's mirrors")]

@@ -97,20 +97,20 @@ impl Story {
         Ok(self.count_runs(&all) - before)
     }
 
-    pub(super) fn make_tasks_sure(&mut self) {
+    fn make_tasks_sure(&mut self) {
         let world = &mut self.world;
         (world.are_tasks_sure, world.supervisors_survive_percent) = (true, 100);
         world.set_output_sizes(Sizes { percent: 0, pieces: Vec::new() });
     }
 
-    pub(super) fn flood(&mut self, client: usize, task: &str, count: usize) -> Vec<JobId> {
+    fn flood(&mut self, client: usize, task: &str, count: usize) -> Vec<JobId> {
         let drafts = (0..count).map(|_| self.draft(task)).collect();
         let jobs = self.world.submit(client, drafts);
         assert_eq!(jobs.len(), count);
         jobs
     }
 
-    pub(super) fn count_runs(&self, jobs: &[JobId]) -> usize {
+    fn count_runs(&self, jobs: &[JobId]) -> usize {
         jobs.iter().filter(|&&job| self.world.checker.has_run(job)).count()
     }
 }
