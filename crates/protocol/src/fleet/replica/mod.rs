@@ -219,7 +219,9 @@ impl Replica {
             let first = people.find(|it| it.1 == key).map_or(key, |it| it.0.addresses()[0]);
             summary.revocation_of(Aliases::new(key, first)) > Some(self.roster().version())
         };
-        self.beyond.values().any(|it| !self.is_current() || is_listed(it))
+        // A newcomer has no log yet, and no order can name it.
+        let may_lack_orders = self.history.is_found() && !self.is_current();
+        self.beyond.values().any(|it| may_lack_orders || is_listed(it))
     }
 
     pub fn mark(&self) -> Mark {
