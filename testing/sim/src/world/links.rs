@@ -283,8 +283,12 @@ impl World {
         for event in events {
             // An event may end the process.
             let Some(link) = self[who].links.get(role) else { return };
+            let has_broken = link.is_up && matches!(event, LinkEvent::Down(_));
             link.is_up =
                 event == LinkEvent::Up || link.is_up && !matches!(event, LinkEvent::Down(_));
+            if has_broken && matches!((who, role), (Who::Copy(_), Role::Bulk)) {
+                self.report.count(super::BULK_LINK_BROKE);
+            }
             if !self.fleet.withholds(who, &event) {
                 self.capture(who, role.lane(), &event);
                 self.handle_on(who, role, event);

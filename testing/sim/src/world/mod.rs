@@ -68,6 +68,7 @@ const WORKERS: usize = SPARE + 1;
 const MACHINES: usize = MAX_NODES + WORKERS + CLIENTS + LAPTOPS + instruments::INSTRUMENTS + 1;
 const WALL_ORIGIN_MS: u64 = 1_800_000_000_000;
 pub const PIECE_UPLOADED: &str = "state: a client sent a piece to the mirrors";
+pub const BULK_LINK_BROKE: &str = "state: a worker's bulk link lost or left its node";
 pub const PIECE_SENT: &str = "state: a worker sent a piece to its mirrors";
 /// Far above what any run needs. A state machine that spins ends here.
 const MAX_EVENTS: u64 = 3_000_000;

@@ -6,13 +6,13 @@ use crate::{
     checker::Owed,
     dice::Dice,
     story::{Story, TASKS, questions::require},
-    world::{Site, Sizes, Stop, Who, World},
+    world::{BULK_LINK_BROKE, Site, Sizes, Stop, Who, World},
 };
 use sealrun_client::core::Draft;
 use sealrun_protocol::message::ClientMessage;
 use sealrun_storage::fake::FakeDisk;
 use sealrun_transfer::{answer::ReadPieces, piece_file::SLOT_BYTES};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const MOMENT: Duration = Duration::from_millis(1);
 /// Each of two mirrors is sent 16 pieces before it has confirmed any on a new connection.
@@ -203,7 +203,7 @@ fn a_result_goes_on_to_the_same_holders_after_the_relay_restarts() -> Result<(),
 fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation> {
     let cases = [(0, 8), (0, 600), (5, 8), (10, 8), (20, 8), (100, 8)];
     for (seed, (behind_ms, late_s)) in (0..3).flat_map(|seed| cases.map(|it| (seed, it))) {
-        let (repeated, _) = restart_under_an_upload(seed, behind_ms, [1, 1, late_s])?;
+        let (repeated, ..) = restart_under_an_upload(seed, behind_ms, [1, 1, late_s])?;
         assert!(repeated <= FIRST_WINDOWS, "{repeated} pieces were sent again");
     }
     Ok(())
@@ -213,8 +213,8 @@ fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation
 fn a_result_is_not_sent_again_if_its_holders_come_back_together() -> Result<(), Violation> {
     for (seed, behind_ms) in (0..3).flat_map(|seed| [0, 5, 10, 20, 100].map(|ms| (seed, ms))) {
         for away_s in [[6, 1, 1], [1, 6, 6]] {
-            let (repeated, third) = restart_under_an_upload(seed, behind_ms, away_s)?;
-            assert!(repeated <= FIRST_WINDOWS, "{repeated} pieces were sent again");
+            let (repeated, connections, third) = restart_under_an_upload(seed, behind_ms, away_s)?;
+            assert!(repeated <= connections * FIRST_WINDOWS, "{repeated} pieces were sent again");
             assert!(third < 10 || away_s[0] == 1, "a holder was replaced");
         }
     }
@@ -222,12 +222,13 @@ fn a_result_is_not_sent_again_if_its_holders_come_back_together() -> Result<(), 
 }
 
 /// The third mirror, a holder, and one that is behind it are each away for so many seconds. Returns
-/// how many pieces were sent that the holders had already, and how many the third has gained.
+/// how many pieces were sent that the holders had already, over how many connections, and how many
+/// the third has gained.
 fn restart_under_an_upload(
     seed: u64,
     behind_ms: u64,
     away_s: [u64; 3],
-) -> Result<(u64, u64), Violation> {
+) -> Result<(u64, u64, u64), Violation> {
     let mut story = Story::settled(seed)?;
     let earlier = [0, 1, 2].map(|node| story.world.durable_pieces(node));
     let slots = |story: &Story| {
@@ -256,9 +257,17 @@ fn restart_under_an_upload(
     // Either of two holders that come back together may answer first.
     let held = if away_s[1] < away_s[2] { ahead } else { ahead.min(behind) };
     let (missing, sent) = (1500 - held, story.pieces_sent());
-    story.world.run_for(Duration::from_secs(12))?;
+    // The worker leaves a node that was cut off, perhaps just after the upload has gone on through it.
+    let breaks = |story: &Story| story.world.report.counts.get(BULK_LINK_BROKE).copied();
+    let mut connections = BTreeSet::new();
+    for _ in 0..12_000 {
+        let before = story.pieces_sent();
+        story.world.run_for(MOMENT)?;
+        connections.extend((story.pieces_sent() > before).then(|| breaks(&story)));
+    }
     assert_eq!(story.open_work(), None);
-    Ok(((story.pieces_sent() - sent).saturating_sub(missing), gained(&story, third)))
+    let repeated = (story.pieces_sent() - sent).saturating_sub(missing);
+    Ok((repeated, connections.len() as u64, gained(&story, third)))
 }
 
 /// Once, each mirror stayed full of a result that had no outcome, and so could not be deleted.
