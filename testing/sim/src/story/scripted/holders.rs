@@ -211,9 +211,12 @@ fn a_result_is_not_sent_again_after_the_relay_restarts() -> Result<(), Violation
 
 #[test]
 fn a_result_is_not_sent_again_if_its_holders_come_back_together() -> Result<(), Violation> {
+    let mut moves = 0;
     for (seed, behind_ms) in (0..3).flat_map(|seed| [0, 5, 10, 20, 100].map(|ms| (seed, ms))) {
         for away_s in [[6, 1, 1], [1, 6, 6]] {
             let (repeated, connections, third) = restart_under_an_upload(seed, behind_ms, away_s)?;
+            moves += connections.saturating_sub(1);
+            assert!(moves <= 1, "the link moved {moves} times under uploads");
             assert!(repeated <= connections * FIRST_WINDOWS, "{repeated} pieces were sent again");
             assert!(third < 10 || away_s[0] == 1, "a holder was replaced");
         }
