@@ -11,3 +11,6 @@
 **Cost.** A machine that has had no answer about a sheet with earlier reruns must resume it before its `--again` counts.
 
 **Tests.** `history/two-machines-again-makes-two-new-jobs-after-an-unanswered-repeat`, and `reruns_that_name_a_job_in_different_ways_make_one`.
+
+**Still open in part.** After this fix the script passed twice, and then failed once with three starts of each row. That is untraced. It probably depends on which
+machine's left request the worker reads first. The script is an expected failure again.
