@@ -71,6 +71,8 @@ def keeps_what_the_run_wrote(first, then, results="blobs"):
         task = shell_task("image", script, more="require_key = true")
         rig.add_worker("w", rig.add_user(), urls=line.urls, tasks=task, under=site)
         stop(rig), start_under(rig, "w", site / "w", *OTHER_MACHINE)
+        # From the start, or so much may leave while the task runs that the backup has little to send.
+        line.bytes_per_s = 4 << 20
         rig.cli("submit", "w", "image", "--key", "FC1", "--wait", "60s")
         until((lab / "at-1").exists, "the allocation")
         copy_live("cp", "-aT", site, rig.dir / "backup")
@@ -80,13 +82,13 @@ def keeps_what_the_run_wrote(first, then, results="blobs"):
 
         if not os.environ.get("CONTROL"):
             site.rename(rig.dir / "real"), (rig.dir / "backup").rename(site)
-            line.bytes_per_s, before = 4 << 20, line.sent["up"]
+            before = line.sent["up"]
             start_under(rig, "w", site / "w", *OTHER_MACHINE)
             until(lambda: line.sent["up"] > before + (24 << 20), "a part of the backup's upload", 90)
             rig.kill("w"), time.sleep(1)
             shutil.rmtree(site), (rig.dir / "real").rename(site)
-            line.bytes_per_s = 0
 
+        line.bytes_per_s = 0
         start_under(rig, "w", site / "w", *OTHER_MACHINE)
         job = rig.job("fetch", "w/FC1", "--out", "got", "--wait", "90s")
         files = [it.read_bytes() for root in (rig.dir / "got", site) for it in root.rglob("data.bin")]
