@@ -246,6 +246,9 @@ keeper is a shim.
 | [The review of work with one node down](review-of-one-node-down.md) | Three second runs, a late start and a refuted limit, what held, and which tests were eased. |
 | [The security review](security-review.md) | What reading the code against the threat model fixed, and left. |
 | [The review of access, and of changed tests](access-review.md) | Every way of reading after a revocation or a deletion, two gaps that were closed, and which tests had been eased. |
+| [Walks](walks.md) | What random commands found, and how far they fell short. |
+| [The first fixes after 0.6.0](first-fixes-after-0.6.0.md) | What was fixed, what that broke, and what nobody has checked. |
+| [Tests changed after 0.6.0](changed-tests-after-0.6.0.md), [leads](leads-after-0.6.0.md) | What second readers said, and what to try next. |
 
 ## Measured comparisons
 

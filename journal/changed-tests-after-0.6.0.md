@@ -12,4 +12,5 @@ Each was judged, by reading, by a model that had not written the change.
 | The simulator's check of listings | An open cancel by key is now listed as the job that it is aimed at. | Slightly looser, and justified. |
 | `other_workers.rs`, `left.rs` and `stories/rows.rs` | The right answers changed. | As exact as before. |
 | The blobs' test world | It grants allowances in the worker's place. | As strict, but its allowances are unlimited, so it does not test that gate. |
+| The set-up of `results/a-backups-blob-…` | Under load a tree could leave early, so the backup had too little to send. It failed 1 run of 10 on 0.6.0 too. The line is now slow from the start. | As strict. About 10 s of early upload would still miss the set-up. |
 | The tests of functions | The fork is gone. | Stricter. |

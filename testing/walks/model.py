@@ -84,7 +84,7 @@ class Model:
         elif state == "failed":
             is_excused = job.get("task") == "take" or self.may_fail_unstarted or job.get("claimed_by")
             demand(is_excused, "4 failure without a cause", f"{name}: {job.get('note')}")
-        # K62: while a worker is off, other homes do not see a replacement.
+        # While a worker is off, other homes do not see a replacement.
         if says_never_will(job) and self.world.reaches(home, place):
             used = [it for it in self.reagent_starts() if it.name.endswith(f".{place}.{label}")]
             demand(not used, "2 'never will' of a used reagent", name)
