@@ -5,7 +5,7 @@ The models that tested 0.6.0 left these. Each is a guess from reading, or was se
 ## The tester of the core
 
 ```text
-The record (0.6.0, /work/shared/harness's load.py and check.py, 5 runs, no pools):
+The record (0.6.0, an earlier tester's load and checker, 5 runs, no pools):
 - 2,876 accepted jobs, 2,223 starts (770 reagents), 10,262 commands, 27,441 answers, 1,637 results compared, 846 fetches with the workers off.
 - 197 faults: 27 clock steps of up to a year, 14 restores, 4 clones, 4 snapshots, 7 wipes, 8 moves of the coordinator, 48 kills, 28 power cuts,
   24 cuts, 16 reboots, 3 marks, 2 upgrades, 1 move of mirrors, 1 added node. One run had three hosts, and one had nodes of 0.5.0.
